@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.job.run import StoredStep
 from soapstone.controller.job.step_profile import build_step_profile
+from soapstone.controller.stragglers.delays import DelayMeter
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.speed import Speed
 from soapstone.spec.metrics import StepMetrics
@@ -50,7 +51,9 @@ def replace_work(reports, name, **fields):
 def profile_step(reports, speeds=None, precision=Precision.FLOAT32, nodes=NODES):
     metrics = StepMetrics(step=7, loss=1.0, gradient_norm=1.0, learning_rate=1.0, target_tokens=1)
     step = StoredStep(metrics, "", 1.0, reports)
-    return build_step_profile(step, nodes, speeds or {}, PREDICTED_SECONDS, precision)
+    seconds = max(report.work.step_seconds for report in reports.values())
+    delays = DelayMeter().measure_step(reports, seconds, nodes, {})
+    return build_step_profile(step, nodes, speeds or {}, PREDICTED_SECONDS, precision, delays)
 
 
 def test_a_step_near_its_prediction_has_figures_and_no_slowdown():
@@ -96,7 +99,7 @@ def test_no_node_is_named_if_all_are_slow():
 @pytest.mark.parametrize(
     ("wait_reason", "expected"),
     [
-        (WaitReason.COMMIT, "the disk of node3 needs 19s longer than the others"),
+        (WaitReason.COMMIT, "the disk writes of node3 take 20s instead of 1s"),
         (WaitReason.SAMPLES, "nodes wait 12s for reads of the token files"),
     ],
 )

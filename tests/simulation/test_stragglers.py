@@ -183,6 +183,22 @@ def test_a_slow_worker_is_left_out_only_for_a_simulated_gain(
     assert request.speeds["node2"].cpu == pytest.approx(0.1)
 
 
+def test_a_worker_that_a_comparison_has_kept_is_compared_again(monkeypatch):
+    simulated_seconds = {"running_step_seconds": 18, "step_seconds": 20}
+    plan_job = training.plan_job
+    monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 1000)
+    world = World(seed=1)
+    job_id = start_job(world, last_step=100_000)
+    monkeypatch.setattr(
+        training, "plan_job", lambda *arguments: replace(plan_job(*arguments), **simulated_seconds)
+    )
+    slow_down_steps(world, [1, 1, 10, 1], 25)
+    world.queue.run_for(100)
+    assert len(world.get_status(job_id).nodes) == 4
+    simulated_seconds["running_step_seconds"] = 24
+    world.run_until(lambda: len(world.get_status(job_id).nodes) == 3, 120)
+
+
 def test_a_pending_candidate_does_not_displace_an_eviction():
     world = World(seed=1)
     slow_down_steps(world, [1, 1, 1, 1], 0)

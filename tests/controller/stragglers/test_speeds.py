@@ -1,4 +1,6 @@
 from math import log
+from random import Random
+from statistics import median
 
 import pytest
 from msgspec.structs import replace
@@ -108,6 +110,16 @@ def test_a_common_error_scales_every_node_and_makes_no_straggler():
     nodes = sample_work(tracker, dict.fromkeys(NODES, StepWork(10.0, 500.0)))
     assert set(tracker.get_recent(NODES).values()) == {Speed()}
     assert [node.gflops_per_core for node in nodes.values()] == pytest.approx([50.0] * 7)
+
+
+def test_the_speeds_of_a_job_on_part_of_the_cluster_do_not_drift():
+    tracker = SpeedTracker()
+    nodes = NODES | {"idle": NODES["node0"]}
+    random = Random(0)
+    for _ in range(300):
+        works = {name: StepWork(5.0 * random.lognormvariate(0, 0.3), 500.0) for name in NODES}
+        sample_work(tracker, works, nodes)
+    assert 0.8 < median(speed.cpu for speed in tracker.get_recent(NODES).values()) < 1.2
 
 
 def test_a_step_of_mostly_traffic_calibrates_each_hosts_cost_and_no_compute_rate():

@@ -5,14 +5,16 @@ from collections.abc import Callable, Collection, Sequence
 
 from soapstone.controller.job.fault_kinds import NETWORK_FAULT_KINDS, Fault, FaultCause
 from soapstone.controller.job_context import JobContext
-from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS, Member
-from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
-from soapstone.controller.stragglers.slow_disks import SlowDiskDetector, keeps_redundancy
+from soapstone.controller.nodes.membership import MAX_EXCLUSION_DOUBLINGS, Member, abbreviate_list
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, count_racks
+from soapstone.controller.stragglers.delays import Delay, Part
 from soapstone.protocol.checkpoint import Placement
 from soapstone.spec.cluster import Node
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0
+# A node that stores copies still delays the job by any other part, even if it does not compute.
+WORKER_PARTS = (Part.CPU, Part.TOKEN_READS)
 
 
 class Avoidance:
@@ -25,7 +27,6 @@ class Avoidance:
 
     def __init__(self, context: JobContext) -> None:
         self.unlinked_names: list[str] = []
-        self.slow_disks = SlowDiskDetector()
         self._context = context
         self._link_inputs: tuple[object, ...] = ()
         self._exclusions: list[list[str]] = []
@@ -37,23 +38,30 @@ class Avoidance:
         self._blamed_in_step: set[str] = set()
         self._system_errors: dict[str, str] = {}
         self._ends_at: dict[str, float] = {}
-        self._slow_names: set[str] = set()  # Those of `_ends_at` that are not avoided for a fault.
+        self._slow_nodes: dict[str, Delay] = {}  # Those of `_ends_at` that have had no fault.
 
     def list_avoided(self) -> list[str]:
-        """Return the avoided nodes: the unlinked ones, and then the most recently blamed first.
+        """Return the avoided workers: the unlinked ones, and then the most recently blamed first.
 
-        Slow nodes are used again while the copies need their hosts or racks, as after a drain.
+        Slow disks and links are used again while the copies need their hosts or racks.
         """
-        now = self._context.environment.get_time()
-        periods = reversed(self._ends_at.items())
-        blamed = (name for name, ends_at in periods if now < ends_at)
-        names = list(dict.fromkeys((*self.unlinked_names, *blamed)))
-        if self._slow_names.isdisjoint(names):
+        names = self._list_blamed()
+        holders = set(self.list_avoided_holders())
+        return [n for n in names if n in holders or self._slow_nodes[n].part in WORKER_PARTS]
+
+    def list_avoided_holders(self) -> list[str]:
+        """Return the nodes to store no copies on, without the slow ones that the copies need."""
+        names = self._list_blamed()
+        slow_names = self._slow_nodes.keys() - self.unlinked_names
+        if slow_names.isdisjoint(names) or self._keeps_redundancy(names):
             return names
-        if keeps_redundancy(self._context.membership.list_usable(), names):
-            return names
-        spare_names = self._slow_names.difference(self.unlinked_names)
-        return [name for name in names if name not in spare_names]
+        return [name for name in names if name not in slow_names]
+
+    def describe_slow_nodes(self) -> str | None:
+        """Return which nodes the job leaves out for a slow part, if any."""
+        delays = [self._slow_nodes[n] for n in self.list_avoided() if n in self._slow_nodes]
+        reasons = [f"{delay.name} (slow {delay.part})" for delay in delays]
+        return f"leaving out {abbreviate_list(reasons)}" if reasons else None
 
     def get_remaining_seconds(self, name: str) -> float | None:
         """Return for how much longer node `name` is avoided, or None if time does not decide."""
@@ -113,7 +121,7 @@ class Avoidance:
         for name in self._select_blamed(fault):
             self._step_counts[name] += name not in self._blamed_in_step
             self._blamed_in_step.add(name)
-            self._slow_names.discard(name)
+            self._slow_nodes.pop(name, None)
             self._ends_at[name] = self._ends_at.pop(name, 0.0)
             self._network_names.discard(name)
             if fault.kind in NETWORK_FAULT_KINDS:
@@ -129,19 +137,31 @@ class Avoidance:
             doubling_count = min(self._step_counts[name] - 1, MAX_EXCLUSION_DOUBLINGS)
             self._ends_at[name] = starts_at + context.timeouts.exclusion_seconds * 2**doubling_count
 
-    def add_slow_nodes(self, names: Sequence[str]) -> None:
-        """Avoid the nodes `names`, unless the copies would then lose a host or a rack."""
-        usable = self._context.membership.list_usable()
-        avoided_names = self.list_avoided()
-        if not keeps_redundancy(usable, [*names, *avoided_names]):
-            return
-        self._network_names.difference_update(names)
-        self._slow_names.update(name for name in names if name not in avoided_names)
-        now = self._context.environment.get_time()
-        for name in names:
-            doubling_count = min(self._step_counts[name], MAX_EXCLUSION_DOUBLINGS)
-            self._step_counts[name] += 1
-            self._ends_at[name] = now + MIN_RETRY_SECONDS * 2**doubling_count
+    def can_omit_node(self, delay: Delay) -> bool:
+        """Return whether avoiding its node would end `delay`. Copies keep two hosts and racks."""
+        names = self.list_avoided_holders()
+        if delay.name in names:
+            return False
+        return delay.part in WORKER_PARTS or self._keeps_redundancy([delay.name, *names])
+
+    def add_slow_node(self, delay: Delay, seconds: float) -> bool:
+        """Avoid the node of `delay` for `seconds`, which double each time. Return whether it is."""
+        name = delay.name
+        if not self.can_omit_node(delay):
+            return False
+        seconds *= 2 ** min(self._step_counts[name], MAX_EXCLUSION_DOUBLINGS)
+        self._step_counts[name] += 1
+        self._network_names.discard(name)
+        self._slow_nodes[name] = delay
+        self._ends_at[name] = self._context.environment.get_time() + seconds
+        message = f"for {seconds:.0f} s: {delay.description}"
+        self._context.record_event("node_avoided", message, [name])
+        return True
+
+    def remove_slow_node(self, name: str) -> None:
+        """Use node `name` again, unless it is avoided for a fault."""
+        if self._slow_nodes.pop(name, None) is not None:
+            del self._ends_at[name]
 
     def exclude_defective_nodes(self, workers: Collection[str]) -> None:
         """Withhold from all jobs the nodes that lacked resources for a step that `workers` did."""
@@ -159,8 +179,21 @@ class Avoidance:
         self.end_step()
         self._step_counts.clear()
         self._ends_at.clear()
-        self._slow_names.clear()
+        self._slow_nodes.clear()
         self._network_names.clear()
+
+    def _list_blamed(self) -> list[str]:
+        now = self._context.environment.get_time()
+        periods = reversed(self._ends_at.items())
+        blamed = (name for name, ends_at in periods if now < ends_at)
+        return list(dict.fromkeys((*self.unlinked_names, *blamed)))
+
+    def _keeps_redundancy(self, omitted_names: Collection[str]) -> bool:
+        """Return whether copies span as many hosts and racks without `omitted_names`."""
+        nodes = self._context.membership.list_usable()
+        others = [node for node in nodes if node.name not in omitted_names]
+        counters = (count_hosts, count_racks)
+        return all(count(others) >= min(COPY_COUNT, count(nodes)) for count in counters)
 
     def _is_idle(self, member: Member) -> bool:
         worker = member.heartbeat.worker

@@ -63,7 +63,12 @@ class Committer:
             run.throughput.add_step(step.seconds, step.metrics.target_tokens)
             speeds = self._plans.current.speeds if self._plans.current else {}
             run.profile = build_step_profile(
-                step, context.membership.known, speeds, run.outline.step_seconds, job.precision
+                step,
+                context.membership.known,
+                speeds,
+                run.outline.step_seconds,
+                job.precision,
+                run.delays,
             )
         self._replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
         run.record_peak_memory()

@@ -19,11 +19,7 @@ from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.controller.job.run import Run, StoredStep
-from soapstone.controller.job.slow_nodes import (
-    avoid_slow_disks,
-    find_eviction,
-    request_slow_worker_comparison,
-)
+from soapstone.controller.job.slow_nodes import SlowNodePolicy
 from soapstone.controller.job.sources import SourceSelector
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import (
@@ -129,6 +125,9 @@ class JobMachine:
             self.policy.avoidance,
             self.queue_view,
             self._startup.partners,
+        )
+        self._slow_nodes = SlowNodePolicy(
+            context, self.specifications, self.policy.avoidance, self.queue_view, self.plans
         )
         self._controller = controller
         self._retry_at = 0.0
@@ -615,14 +614,10 @@ class JobMachine:
 
     def _complete_step(self, run: Run, step: StoredStep) -> Restart | None:
         """Commit `step`, or compare a recomputed one. Return the restart that is due after it."""
-        avoidance = self.policy.avoidance
-        avoidance.exclude_defective_nodes(run.outline.nodes)
+        self.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
         self.policy.reset()
         if not step.metrics.is_skipped:
-            self.plans.observe_step(run, step, self.queue_view.cluster, self.specification.planning)
-            inputs = (self.context, self.specification, avoidance, self.queue_view)
-            avoid_slow_disks(*inputs, run, step)
-            request_slow_worker_comparison(*inputs, self.plans, run, step)
+            self._slow_nodes.observe_step(run, step)
         if self.recomputer.is_repeating(run):
             step_count = self.recomputer.current.last_step - step.metrics.step
             restart = self.recomputer.handle_step(self.job, self.job_hash, run, step)
@@ -648,7 +643,7 @@ class JobMachine:
             self.apply_restart(None if can_reach_commit(run, membership) else preemption)
         elif run.is_running and not self.record.is_recomputing:
             step_count = self.settings.last_step - self.record.step - 1
-            self.apply_restart(find_eviction(self.policy.avoidance, self.plans, run, step_count))
+            self.apply_restart(self._slow_nodes.find_eviction(run, step_count))
 
     def _handle_fault(self, fault: Fault) -> None:
         if fault.kind != "disconnect":  # That has the event `node_lost`.

@@ -58,6 +58,8 @@ class PlanSelector:
 
     `declined_node_count` is the size of the last offer whose further nodes did not pay, or 0.
     `traced` is the last step with spans. If the job `has_kept_workers`, a repair keeps the stages.
+    A candidate that drops one of the workers `suspect_names` waits, since idle nodes may soon
+    replace those.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -74,6 +76,7 @@ class PlanSelector:
         self._given_plan_hashes: dict[str, str] = {}
         self.declined_node_count = 0
         self.has_kept_workers = False
+        self.suspect_names: set[str] = set()
         self.growth = GrowthSelector()
         self._resized_offer: Offer | None = None
         self.losses = LossRate()
@@ -97,6 +100,11 @@ class PlanSelector:
     @cached_property
     def _searched_speeds(self) -> Speeds:
         return self.current.speeds if self.current else {}
+
+    @property
+    def has_background_request(self) -> bool:
+        """Whether the planner is working on another plan for the running job."""
+        return True in self._awaited
 
     @property
     def unfit_sets(self) -> UnfitSets:
@@ -156,7 +164,7 @@ class PlanSelector:
 
         New nodes first get the running stages, because that plan is ready within the step.
         """
-        if self._is_eviction_awaited():
+        if self.is_eviction_awaited():
             return
         cluster = self._select_lasting_nodes(run)
         offer = build_offer(cluster)
@@ -178,11 +186,17 @@ class PlanSelector:
             self._request_plan(cluster, None, True)
 
     def observe_step(
-        self, run: Run, step: StoredStep, cluster: Cluster, planning: Planning
+        self,
+        run: Run,
+        step: StoredStep,
+        cluster: Cluster,
+        planning: Planning,
+        usual_rate: float | None = None,
     ) -> None:
         """Update the nodes' speeds, and ask for the search that they call for.
 
         A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
+        The speed of a job's only worker is relative to `usual_rate`.
         """
         membership = self._context.membership
         now = self._context.environment.get_time()
@@ -198,7 +212,7 @@ class PlanSelector:
         sampler = self._sampler
         if sampler.seconds >= MIN_SAMPLE_SECONDS:
             self._sampler = SpeedSampler()
-            sample = sampler.compute_sample(membership.known, tracker)
+            sample = sampler.compute_sample(membership.known, tracker, usual_rate)
             tracker.add_sample(sample, workers, now, sampler.compute_idle_limits())
             tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
         if self.current is not None and step.reports[workers[0]].work.spans:
@@ -227,22 +241,18 @@ class PlanSelector:
             self._awaited.pop(True, None)  # A search outlasts several slow steps.
             self._request_plan(cluster, self.current.outline.plan, True, slow_speeds)
 
-    def pop_eviction(self, step_count: int, cost_seconds: float) -> tuple[str, ...]:
-        """Return the slow workers whose removal saves over `cost_seconds` in `step_count` steps.
-
-        The running plan counts as no slower than its last step, since the simulator can overrate
-        a slow link (journal/slow-links.md).
-        """
+    def pop_eviction(self) -> PlanOutline | None:
+        """Return the answer to `request_eviction`, if it is for the current plan."""
         if self._eviction is None:
-            return ()
+            return None
         request, outline = self._eviction
         self._eviction = None
         is_current = self.current is not None and request.running == self.current.outline.plan
-        running_seconds = min(outline.running_step_seconds or 0.0, self._step_seconds[-1])
-        is_better = _is_worth_restart(
-            outline, running_seconds, MIN_RELATIVE_GAIN, step_count, cost_seconds
-        )
-        return request.omitted_nodes if is_current and is_better else ()
+        return outline if is_current else None
+
+    def is_eviction_awaited(self) -> bool:
+        """Return whether slow workers are being compared. Another plan would void the answer."""
+        return True in self._awaited and bool(self._awaited[True].omitted_nodes)
 
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Take the planner's `result`."""
@@ -295,9 +305,10 @@ class PlanSelector:
 
         A strategy that the user has fixed always takes more nodes.
         """
-        if self._is_eviction_awaited():
-            return False
         candidate = self.candidate
+        is_premature = candidate and not self.suspect_names.issubset(candidate.outline.nodes)
+        if is_premature or self.is_eviction_awaited():
+            return False
         current = self.current
         self.candidate = None
         if candidate is None or current is None:
@@ -311,7 +322,7 @@ class PlanSelector:
         running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
         if is_searching:
             min_gain = self._get_min_gain(candidate, current)
-            is_better = _is_worth_restart(
+            is_better = is_worth_restart(
                 candidate.outline, running_seconds, min_gain, step_count, cost_seconds
             )
             speeds = self._context.membership.speeds.get_recent(candidate.speeds)
@@ -359,10 +370,6 @@ class PlanSelector:
         self._failure = None
         self._planner_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
-
-    def _is_eviction_awaited(self) -> bool:
-        """Return whether slow workers are being compared. Another plan would void the answer."""
-        return True in self._awaited and bool(self._awaited[True].omitted_nodes)
 
     def _find_failure(self, cluster: Cluster) -> PlanFailure | None:
         if self.unfit_sets.is_unfit(cluster.nodes):
@@ -419,6 +426,14 @@ class PlanSelector:
         speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
         return tracker.apply_calibration(tracker.discount_speeds(speeds), names)
 
+    def _expire_idle_speeds(self, names: Sequence[str]) -> None:
+        """Forget the old speeds of those of `names` without a worker, which no step corrects."""
+        membership = self._context.membership
+        members = (membership.members[name] for name in names if name in membership.members)
+        idle_names = [member.node.name for member in members if member.heartbeat.worker is None]
+        now = self._context.environment.get_time()
+        membership.speeds.expire_estimates(idle_names, now, min(self._step_seconds, default=0.0))
+
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id
         if self.current is not None and self.current.specification_id == specification_id:
@@ -462,7 +477,9 @@ class PlanSelector:
         specification_id = writer.desired.specification_id
         slow_speeds = slow_speeds or {}
         is_compared = bool(slow_speeds) or (is_background and previous is None)
-        speeds = self._get_speeds([node.name for node in cluster.nodes])
+        names = [node.name for node in cluster.nodes]
+        self._expire_idle_speeds(names)
+        speeds = self._get_speeds(names)
         speeds |= self._context.membership.speeds.apply_calibration(slow_speeds, slow_speeds)
         loss_rate = self._compute_loss_rate()
         if previous is None:
@@ -487,7 +504,7 @@ class PlanSelector:
         self._context.environment.request_plan(request)
 
 
-def _is_worth_restart(
+def is_worth_restart(
     outline: PlanOutline,
     running_seconds: float,
     min_gain: float,

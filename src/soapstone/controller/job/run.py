@@ -11,7 +11,7 @@ from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.throughput import ThroughputWindow
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.placement import build_placement
-from soapstone.controller.stragglers.slow_workers import SlowWorkerDetector
+from soapstone.controller.stragglers.delays import Delay
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
 from soapstone.protocol.api import StepProfile
@@ -58,7 +58,7 @@ class Run:
     the holders. `start_seconds` is the time that the workers took to load. `busy_seconds` is a
     moving average of each worker's compute time in a step. The first fault ends the run; the
     job then raises its generation. `step_bytes` is the size of a full step on each holder.
-    `profile` is that of the last step that trained.
+    `profile` and `delays` are those of the last step that trained.
     """
 
     def __init__(
@@ -78,7 +78,7 @@ class Run:
         self.busy_seconds: dict[str, float] = {}
         self.profile: StepProfile | None = None
         self.throughput = ThroughputWindow()
-        self.slow_workers = SlowWorkerDetector()
+        self.delays: list[Delay] = []
         self._context = context
         self._holders = {
             name: (name, partners[name]) if name in partners else () for name in outline.nodes

@@ -1,87 +1,174 @@
-"""Makes a job avoid the nodes whose disks, CPUs or links delay its steps."""
+"""Makes a job leave out the nodes that keep delaying its steps, whichever part is slow.
+
+A worker is left out only if the planner finds a faster plan without it. A node that only stores
+copies needs no new plan.
+"""
+
+from collections.abc import Sequence
+from math import inf
 
 from soapstone.controller.job.avoidance import Avoidance
 from soapstone.controller.job.phases import Restart
-from soapstone.controller.job.plans import PlanSelector
+from soapstone.controller.job.plans import PlanSelector, is_worth_restart
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job_context import JobContext
-from soapstone.protocol.api import Specification
+from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
+from soapstone.controller.records.specification import SpecificationCache
+from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
+from soapstone.controller.stragglers.delays import MIN_DELAY_FRACTION
+from soapstone.controller.stragglers.detector import SEVERE_FACTOR, Straggler, StragglerDetector
+from soapstone.protocol.speed import Speed
+
+MAX_WAIT_FRACTION = 0.95
+FURTHER_SLOWDOWN_FACTOR = 2.0
+"""Workers that a comparison has kept are compared at once if they become this much slower."""
 
 
-def avoid_slow_disks(
-    context: JobContext,
-    specification: Specification,
-    avoidance: Avoidance,
-    view: QueueView,
-    run: Run,
-    step: StoredStep,
-) -> None:
-    """Avoid the nodes with slow disks, except workers that are worth their delay."""
-    if not (delays := avoidance.slow_disks.add_step(step.reports, step.seconds)):
-        return
-    workers = set(run.outline.nodes)
-    names = workers | _find_free_nodes(context, avoidance, view)
-    remaining_count = len(names.difference(delays, avoidance.list_avoided()))
-    lost_fraction = 1 - remaining_count / len(workers)
-    may_move = remaining_count >= _get_min_nodes(context, specification)
-    may_move &= specification.planning.plan is None
-    avoidance.add_slow_nodes(
-        [
-            name
-            for name, fraction in delays.items()
-            if name not in workers or (may_move and fraction > lost_fraction)
-        ]
-    )
+class SlowNodePolicy:
+    """Measures each step of a job, and avoids its stragglers."""
 
+    def __init__(
+        self,
+        context: JobContext,
+        specifications: SpecificationCache,
+        avoidance: Avoidance,
+        view: QueueView,
+        plans: PlanSelector,
+    ) -> None:
+        self._context = context
+        self._specifications = specifications
+        self._avoidance = avoidance
+        self._view = view
+        self._plans = plans
+        self._detector = StragglerDetector()
+        self._compared: list[Straggler] = []
+        self._compared_inputs: tuple[object, ...] = ()
+        self._compared_at = -inf
 
-def request_slow_worker_comparison(
-    context: JobContext,
-    specification: Specification,
-    avoidance: Avoidance,
-    view: QueueView,
-    plans: PlanSelector,
-    run: Run,
-    step: StoredStep,
-) -> None:
-    """Have the planner simulate the job with and without the workers whose CPU or link is slow."""
-    membership = context.membership
-    workers = run.outline.nodes
-    recent = membership.speeds.get_recent(workers)
-    speeds = run.slow_workers.add_step(step.reports, membership.known, recent, step.seconds)
-    if not (speeds and specification.planning.is_searching):
-        return
-    spare_names = sorted(_find_free_nodes(context, avoidance, view).difference(workers))
-    nodes = [membership.known[name] for name in (*workers, *spare_names[: len(speeds)])]
-    if len(nodes) - len(speeds) >= _get_min_nodes(context, specification):
-        plans.request_eviction(view.cluster.select_nodes(nodes), speeds)
+    def observe_step(self, run: Run, step: StoredStep) -> None:
+        """Update the nodes' speeds and `run.delays`, and react to the delays that last."""
+        context = self._context
+        membership = context.membership
+        settings = self._specifications.get_settings()
+        worker_count = run.outline.node_count
+        meter = self._detector.select_meter((context.writer.desired.specification_id, worker_count))
+        usual_rate = meter.usual_cpu_rate if worker_count == 1 else None
+        self._plans.observe_step(run, step, self._view.cluster, settings.planning, usual_rate)
+        speeds = membership.speeds.get_recent(run.outline.nodes)
+        run.delays = meter.measure_step(step.reports, step.seconds, membership.known, speeds)
+        stragglers, healthy_names = self._detector.add_step(
+            run.delays, step.seconds, run.nodes, context.environment.get_time()
+        )
+        for name in healthy_names:
+            self._avoidance.remove_slow_node(name)
+            membership.speeds.forget_node(name)
+        severe_names = {delay.name for delay in run.delays if delay.factor > SEVERE_FACTOR}
+        severe_names -= {item.delay.name for item in stragglers}
+        self._plans.suspect_names = severe_names.intersection(run.outline.nodes)
+        stragglers = self._select_stragglers(run, stragglers)
+        step_count = settings.job.last_step - step.metrics.step
+        workers = [item for item in stragglers if item.delay.name in run.outline.nodes]
+        for holder in (item for item in stragglers if item not in workers):
+            if holder.delay.seconds * step_count > run.restart_seconds:
+                self._avoid_node(run, holder)
+        if workers:
+            self._request_comparison(run, workers)
 
+    def find_eviction(self, run: Run, step_count: int) -> Restart | None:
+        """Return a restart if the remaining `step_count` steps are faster without slow workers.
 
-def find_eviction(
-    avoidance: Avoidance, plans: PlanSelector, run: Run, step_count: int
-) -> Restart | None:
-    """Return a restart if the remaining `step_count` steps are faster without the slow workers.
+        It does not wait for the next commit, which those workers delay.
+        """
+        if (outline := self._plans.pop_eviction()) is None or not self._compared:
+            return None
+        wait_fraction = min(MAX_WAIT_FRACTION, max(item.wait_fraction for item in self._compared))
+        seconds = (outline.running_step_seconds or 0.0) / (1 - wait_fraction)
+        if any(item.delay.speed != Speed() for item in self._compared):
+            # A simulation can overrate a slow link, so the measured steps limit the gain.
+            usual_seconds = self._detector.meter.usual_step_seconds or inf
+            scale = max(1.0, outline.step_seconds / usual_seconds)
+            seconds = min(seconds, scale * max(item.step_seconds for item in self._compared))
+        if not is_worth_restart(
+            outline, seconds, MIN_RELATIVE_GAIN, step_count, run.restart_seconds
+        ):
+            return None
+        names = [item.delay.name for item in self._compared if self._avoid_node(run, item)]
+        if not names:
+            return None
+        return Restart("starting", f"leaving out the slow node {names[0]}", keeps_workers=True)
 
-    It does not wait for the next commit, which those workers delay.
-    """
-    if not (names := plans.pop_eviction(step_count, run.restart_seconds)):
-        return None
-    avoidance.add_slow_nodes(names)
-    if names[0] not in avoidance.list_avoided():
-        return None
-    return Restart("starting", f"leaving out the slow node {names[0]}", keeps_workers=True)
+    def _select_stragglers(self, run: Run, stragglers: Sequence[Straggler]) -> list[Straggler]:
+        """Return one straggler for each node that can be left out, and one end of each link.
 
+        The end that has been slow for longer is the likelier cause, and a holder is cheaper to try.
+        """
 
-def _find_free_nodes(context: JobContext, avoidance: Avoidance, view: QueueView) -> set[str]:
-    """Return the granted and the idle nodes that the job does not avoid."""
-    idle_names = {
-        member.node.name
-        for member in context.membership.list_writable()
-        if not member.is_draining and member.heartbeat.worker is None
-    }
-    return (idle_names | view.grant.available).difference(avoidance.list_avoided())
+        def rank_straggler(item: Straggler) -> tuple[int, bool, float, str]:
+            delay = item.delay
+            return -item.step_count, delay.name in run.outline.nodes, -delay.seconds, delay.name
 
+        selected: dict[str, Straggler] = {}
+        for item in sorted(stragglers, key=rank_straggler):
+            delay = item.delay
+            is_explained = delay.name in selected or not delay.peers.isdisjoint(selected)
+            if not is_explained and self._avoidance.can_omit_node(delay):
+                selected[delay.name] = item
+        return list(selected.values())
 
-def _get_min_nodes(context: JobContext, specification: Specification) -> int:
-    sizing = context.writer.desired.sizing
-    return max(specification.job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
+    def _request_comparison(self, run: Run, stragglers: list[Straggler]) -> None:
+        """Have the planner simulate the job with and without as many `stragglers` as it can spare.
+
+        A comparison that has kept them is repeated, unless that would end a search.
+        """
+        membership = self._context.membership
+        workers = run.outline.nodes
+        spare_names = sorted(self._find_free_nodes().difference(workers))[: len(stragglers)]
+        max_count = len(workers) + len(spare_names) - self._get_min_nodes()
+        stragglers = stragglers[: max(0, max_count)]
+        if not stragglers or self._plans.is_eviction_awaited():
+            return
+        now = self._context.environment.get_time()
+        inputs = (run.generation, {item.delay.name for item in stragglers}, len(spare_names))
+        if inputs == self._compared_inputs:
+            factor, earlier = (max(s.delay.factor for s in c) for c in (stragglers, self._compared))
+            is_due = now > self._compared_at + MIN_RETRY_SECONDS
+            is_due &= not self._plans.has_background_request
+            if not is_due and factor <= FURTHER_SLOWDOWN_FACTOR * earlier:
+                return
+        self._compared = stragglers
+        self._compared_inputs = inputs
+        self._compared_at = now
+        for item in stragglers:
+            self._forget_peers(item)
+        nodes = [membership.known[name] for name in (*workers, *spare_names)]
+        speeds = {item.delay.name: item.delay.speed for item in stragglers}
+        self._plans.request_eviction(self._view.cluster.select_nodes(nodes), speeds)
+
+    def _avoid_node(self, run: Run, straggler: Straggler) -> bool:
+        """Avoid the node of `straggler` if possible, for so long that its next try costs little."""
+        delay = straggler.delay
+        cost_seconds = straggler.lost_seconds + run.restart_seconds
+        seconds = max(MIN_RETRY_SECONDS, cost_seconds / MIN_DELAY_FRACTION)
+        if not self._avoidance.add_slow_node(delay, seconds):
+            return False
+        self._detector.record_eviction(delay)
+        self._forget_peers(straggler)
+        return True
+
+    def _forget_peers(self, straggler: Straggler) -> None:
+        """A slow link has also lowered the speeds of its other ends."""
+        for name in straggler.delay.peers:
+            self._context.membership.speeds.forget_node(name)
+
+    def _find_free_nodes(self) -> set[str]:
+        """Return the granted and the idle nodes that the job does not avoid."""
+        membership = self._context.membership
+        names = (node.name for node in membership.list_usable())
+        idle_names = {name for name in names if membership.members[name].heartbeat.worker is None}
+        return (idle_names | self._view.grant.available).difference(self._avoidance.list_avoided())
+
+    def _get_min_nodes(self) -> int:
+        sizing = self._context.writer.desired.sizing
+        resources = self._specifications.get_settings().job.resources
+        return max(resources.min_nodes or 1, sizing.min_nodes if sizing else 1)

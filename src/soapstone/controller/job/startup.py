@@ -62,7 +62,7 @@ class Startup:
             self._replicas,
             source,
             self.partners,
-            frozenset(self._policy.avoidance.list_avoided()),
+            frozenset(self._policy.avoidance.list_avoided_holders()),
             view.cluster,
             BlockedReason("starting" if view.held_nodes else "queued", view.grant.reason),
             self._plans,

@@ -63,6 +63,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     if machine.is_active and machine.policy.avoidance.unlinked_names:
         link_problem = machine.context.membership.describe_failed_links()
         reason = "; ".join(filter(None, (reason, link_problem))) or None
+    if state == "running" and (slow_nodes := machine.policy.avoidance.describe_slow_nodes()):
+        reason = "; ".join(filter(None, (reason, slow_nodes)))
     priority = 0
     overrides: tuple[str, ...] = ()
     remaining_seconds = backup_url = weight_directories = None

@@ -1,15 +1,13 @@
 """Where the time of a committed step went, and why it was slower than predicted."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from statistics import median_high
 from typing import NamedTuple
 
 from soapstone.controller.job.run import StoredStep
 from soapstone.controller.nodes.calibration import NodeWork
-from soapstone.controller.nodes.speeds import SpeedSampler
-from soapstone.controller.stragglers.slow_disks import compute_write_delays
-from soapstone.controller.stragglers.slow_links import compute_link_delays
+from soapstone.controller.stragglers.delays import Delay
 from soapstone.protocol.api import StepProfile
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.speed import Speeds
@@ -23,7 +21,7 @@ MIN_SLOWDOWN_SECONDS = 0.2
 """A smaller excess over the prediction is within its error, and is not explained."""
 
 MIN_EXPLAINED_FRACTION = 1 / 3
-"""A node, disk or link is named if its delay is at least this part of the excess."""
+"""A node's CPU is named if its delay is at least this part of the excess."""
 
 STORED_BYTES_KEY = "StoredState"
 
@@ -55,10 +53,12 @@ def build_step_profile(
     speeds: Speeds,
     predicted_seconds: float,
     precision: Precision,
+    delays: Sequence[Delay],
 ) -> StepProfile | None:
     """Return the profile of `step`, or None if its workers have not timed it.
 
-    `nodes` are by name. The plan has `predicted_seconds` for those nodes at `speeds`.
+    `nodes` are by name. The plan has `predicted_seconds` for those nodes at `speeds`. The longest
+    of the step's `delays` is named whatever the prediction, which can include it.
     """
     works = {name: report.work for name, report in step.reports.items()}
     core_count = sum(nodes[name].cores for name in works)
@@ -78,14 +78,11 @@ def build_step_profile(
     training_seconds = step_seconds - wait_seconds.get(WaitReason.VALIDATION, 0.0)
     slowdown = None
     excess_seconds = training_seconds - predicted_seconds
-    if excess_seconds > max(MIN_SLOWDOWN_SECONDS, (MIN_SLOWDOWN_RATIO - 1) * predicted_seconds):
+    if delays and max(delays[0].seconds, excess_seconds) > MIN_SLOWDOWN_SECONDS:
+        slowdown = delays[0].description
+    elif excess_seconds > max(MIN_SLOWDOWN_SECONDS, (MIN_SLOWDOWN_RATIO - 1) * predicted_seconds):
         planned = {n: speeds[n].scale_node(nodes[n]) if n in speeds else nodes[n] for n in works}
-        causes = [
-            *_list_compute_causes(works, planned),
-            *_list_store_causes(step.reports, step_seconds),
-            *_list_link_causes(step.reports, nodes, step_seconds),
-        ]
-        cause = max(causes, default=_Cause(0.0, ""))
+        cause = max(_list_compute_causes(works, planned), default=_Cause(0.0, ""))
         is_explained = cause.excess_seconds >= MIN_EXPLAINED_FRACTION * excess_seconds
         slowdown = cause.description if is_explained else _describe_waits(wait_seconds, works)
     return StepProfile(
@@ -142,39 +139,6 @@ def _list_compute_causes(works: Mapping[str, StepWork], nodes: Mapping[str, Node
     busy_seconds = median_high(works[name].busy_seconds for name in rates)
     description = f"most nodes compute at {median_rate:.0%} of their planned speed or less"
     return [*causes, _Cause(busy_seconds * (1 - median_rate), description)]
-
-
-def _list_store_causes(reports: Mapping[str, StepStored], step_seconds: float) -> list[_Cause]:
-    """Return the delays of disks and links, as the writes of the step's state show them.
-
-    A disk delays a step by no more than the longest wait for a commit.
-    """
-    commit_seconds = max(r.work.wait_seconds.get(WaitReason.COMMIT, 0.0) for r in reports.values())
-    causes = [
-        _Cause(
-            min(seconds, commit_seconds),
-            f"the disk of {name} needs {format_seconds(seconds)} longer than the others",
-        )
-        for name, seconds in compute_write_delays(reports).items()
-    ]
-    sampler = SpeedSampler()
-    sampler.add_step(reports, step_seconds)
-    for name, byte_seconds in sampler.find_store_delays()[1].items():
-        if byte_seconds > 0 and (report := reports.get(name)):
-            seconds = byte_seconds * (report.stored_bytes + sum(report.work.sent_bytes.values()))
-            description = f"the link of {name} carries less than {1e-6 / byte_seconds:.3g} MB/s"
-            causes.append(_Cause(min(seconds, step_seconds), description))
-    return causes
-
-
-def _list_link_causes(
-    reports: Mapping[str, StepStored], nodes: Mapping[str, Node], step_seconds: float
-) -> list[_Cause]:
-    """Return the delays of links, as the payloads between workers show them."""
-    return [
-        _Cause(seconds, f"the link of {name} carries {reports[name].receive_rate / 1e6:.3g} MB/s")
-        for name, seconds in compute_link_delays(reports, nodes, step_seconds).items()
-    ]
 
 
 def _describe_waits(wait_seconds: Mapping[WaitReason, float], works: Mapping[str, StepWork]) -> str:

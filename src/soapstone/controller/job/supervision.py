@@ -67,7 +67,7 @@ class MoveSelector:
         cluster = self._view.cluster
         if self._plans.switch_to_candidate(cluster, step_count, run.restart_seconds, is_searching):
             return Restart("starting", "switching to a faster plan", keeps_workers=True)
-        avoided_nodes = self._avoidance.list_avoided()
+        avoided_nodes = self._avoidance.list_avoided_holders()
         if self._partners.decide_restart(specification.job, run.outline, avoided_nodes):
             return Restart("starting", "moving second copies to other nodes", keeps_workers=True)
         return None

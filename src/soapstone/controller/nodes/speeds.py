@@ -25,6 +25,9 @@ JUMP_DEVIATIONS = 4.0
 INITIAL_DEVIATION = 0.08
 """The jitter that is assumed of a node before any is measured. It counts as one sample."""
 
+MIN_SLOWDOWN_FACTOR = 3.0
+"""A part of a node that takes this many times as long as expected is slow."""
+
 LASTING_SAMPLE_COUNT = 5
 MIN_STORE_DELAY_FRACTION = 0.25
 """A store or link that delays a write by less than this part of a step counts as normal."""
@@ -78,14 +81,19 @@ class SpeedSampler:
                 for holder, seconds in report.store_seconds.items():
                     self._store_seconds[name, holder] += seconds
 
-    def compute_sample(self, nodes: Mapping[str, Node], tracker: "SpeedTracker") -> Speeds:
+    def compute_sample(
+        self, nodes: Mapping[str, Node], tracker: "SpeedTracker", usual_rate: float | None = None
+    ) -> Speeds:
         """Return the speed of each node that has computed, and calibrate `tracker`.
 
-        `nodes` are the profiles.
+        `nodes` are the profiles. A job's only worker has no median node to be compared with, so it
+        is compared with `usual_rate`.
         """
         works = {n: NodeWork.sum_steps(nodes[n], self.seconds, s) for n, s in self._work.items()}
         recent = tracker.get_recent(works)
-        cpu_speeds = _compute_cpu_speeds(works, len(nodes), recent, tracker.calibrator)
+        cpu_speeds = _compute_single_speed(works, recent, usual_rate) or _compute_cpu_speeds(
+            works, len(self._receive_rates), recent, tracker.calibrator
+        )
         disk_delays, link_delays = self.find_store_delays()
         return {
             name: Speed(
@@ -137,10 +145,23 @@ class SpeedSampler:
         }
 
 
+def _compute_single_speed(
+    works: Mapping[str, NodeWork], recent: Speeds, usual_rate: float | None
+) -> dict[str, float]:
+    """Return the speed of a job's only worker if it is or was slow, which calibrates nothing."""
+    if usual_rate is None or len(works) != 1:
+        return {}
+    ((name, work),) = works.items()
+    speed = work.compute_rate() / usual_rate
+    if MIN_SLOWDOWN_FACTOR * speed < 1 and not work.is_rate_hidden:
+        return {name: speed}
+    return {name: 1.0} if MIN_SLOWDOWN_FACTOR * recent.get(name, Speed()).cpu < 1 else {}
+
+
 def _compute_cpu_speeds(
     works: Mapping[str, NodeWork], node_count: int, recent: Speeds, calibrator: Calibrator
 ) -> dict[str, float]:
-    """Return each node's rate over the median of all `node_count` nodes, and feed `calibrator`.
+    """Return each node's rate over the median of all `node_count` workers, and feed `calibrator`.
 
     A rate that traffic hides is a lower bound. It lowers no speed, but it does show that its node
     has recovered, or that the only measurable nodes are stragglers. A node that joined slow can

@@ -165,7 +165,7 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
             return size_job(specification, request.cluster)
         cluster = scale_cluster(request.cluster, request.speeds)
         planning = specification.planning
-        if request.running and planning.is_searching:
+        if request.running and (planning.is_searching or request.omitted_nodes):
             running = decompress_broadcast(request.running, Plan)
             if request.omitted_nodes:
                 return simulate_eviction(specification, cluster, running, request.omitted_nodes)

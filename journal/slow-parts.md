@@ -1,0 +1,1 @@
+# One rule for the slow parts of a node

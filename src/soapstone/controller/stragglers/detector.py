@@ -1,0 +1,161 @@
+"""Decides which delays last, and checks whether leaving out their nodes has ended them.
+
+If the cause of a delay is not certain, leaving out its node is a trial. When the delay follows the
+job to other nodes, that node returns, and further trials wait for intervals that double.
+"""
+
+from collections import deque
+from collections.abc import Collection, Sequence
+from statistics import fmean, median_low
+from typing import NamedTuple
+
+from soapstone.controller.nodes.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SECONDS
+from soapstone.controller.stragglers.delays import Delay, DelayMeter, Part
+
+MIN_SLOW_STEP_COUNT = 3
+SEVERE_FACTOR = 5.0
+MIN_LOST_SECONDS = 3.0
+"""A part that is `SEVERE_FACTOR` times slower must have cost this much, about one restart."""
+
+MIN_SLOW_SECONDS = 20.0
+"""The duration of the steps after which a milder or an intermittent delay lasts."""
+
+MAX_NORMAL_STEP_COUNT = 1
+"""More consecutive steps without the delay end its episode."""
+
+
+class Straggler(NamedTuple):
+    """A lasting `delay`, as in the last of `step_count` steps. A recent one took `step_seconds`.
+
+    The delay has cost `lost_seconds` in all. `wait_fraction` is the part of a step that it costs
+    beyond its simulated `speed`.
+    """
+
+    delay: Delay
+    step_count: int
+    step_seconds: float
+    lost_seconds: float
+    wait_fraction: float
+
+
+class _Episode:
+    """The steps in which one part of one node was slow."""
+
+    def __init__(self) -> None:
+        self.normal_count = 0
+        self._step_count = 0
+        self._seconds = 0.0
+        self._lost_seconds = 0.0
+        self._severe_count = 0
+        self._recent: deque[tuple[Delay, float]] = deque(maxlen=MIN_SLOW_STEP_COUNT)
+
+    def add_step(self, delay: Delay, step_seconds: float) -> Straggler | None:
+        """Add a slow step, and return the straggler if the delay lasts.
+
+        A CPU's speed is a mean over the step, so one step suffices if it is long without the delay.
+        """
+        is_severe = delay.factor > SEVERE_FACTOR
+        self._severe_count = is_severe * (1 + self._severe_count * (not self.normal_count))
+        self.normal_count = 0
+        self._step_count += 1
+        self._seconds += step_seconds
+        self._lost_seconds += delay.seconds
+        self._recent.append((delay, step_seconds))
+        severe_seconds = self._severe_count * median_low(item.seconds for item, _ in self._recent)
+        is_lasting = self._severe_count >= MIN_SLOW_STEP_COUNT and severe_seconds > MIN_LOST_SECONDS
+        is_long = 2 * (step_seconds - delay.seconds) > MIN_SLOW_SECONDS
+        if self._step_count >= MIN_SLOW_STEP_COUNT or (is_long and delay.part is Part.CPU):
+            is_lasting |= self._seconds >= MIN_SLOW_SECONDS
+        if not is_lasting:
+            return None
+        mean_seconds = fmean(seconds for _, seconds in self._recent)
+        max_seconds = max(seconds for _, seconds in self._recent)
+        wait_seconds = fmean(item.wait_seconds for item, _ in self._recent)
+        lost_seconds = min(self._lost_seconds, MIN_SLOW_STEP_COUNT * delay.seconds)
+        fraction = wait_seconds / mean_seconds
+        return Straggler(delay, self._step_count, max_seconds, lost_seconds, fraction)
+
+
+class _Trial(NamedTuple):
+    """Node `name` is left out, and `next_names` are tried if that fails."""
+
+    name: str
+    next_names: frozenset[str]
+    normal_count: int = 0
+
+
+class StragglerDetector:
+    """Follows the delays of one job across its runs. `meter` measures them."""
+
+    def __init__(self) -> None:
+        self.meter = DelayMeter()
+        self._meter_key: object = None
+        self._episodes: dict[tuple[str, Part], _Episode] = {}
+        self._trials: dict[Part, _Trial] = {}
+        self._last_names: dict[Part, frozenset[str]] = {}
+        self._backoffs: dict[Part, tuple[float, int]] = {}  # Its end, and the failure count.
+
+    def select_meter(self, key: object) -> DelayMeter:
+        """Return the `meter`, which is new if `key` has changed: the timings then differ."""
+        if key != self._meter_key:
+            self._meter_key = key
+            self.meter = DelayMeter()
+        return self.meter
+
+    def add_step(
+        self, delays: Sequence[Delay], step_seconds: float, names: Collection[str], now: float
+    ) -> tuple[list[Straggler], list[str]]:
+        """Add the `delays` of a step on the nodes `names`.
+
+        Return the stragglers, and the nodes that a failed trial has shown to be healthy.
+        """
+        current = {
+            (delay.name, delay.part): delay
+            for delay in delays
+            if delay.is_certain or now >= self._backoffs.get(delay.part, (now, 0))[0]
+        }
+        for key in self._episodes.keys() - current.keys():
+            self._episodes[key].normal_count += 1
+            if self._episodes[key].normal_count > MAX_NORMAL_STEP_COUNT or key[0] not in names:
+                del self._episodes[key]
+        stragglers = [
+            straggler
+            for key, delay in current.items()
+            if (straggler := self._get_episode(key).add_step(delay, step_seconds))
+        ]
+        healthy_names = []
+        for part, trial in list(self._trials.items()):
+            if trial.name in names:
+                continue
+            suspects = [item.delay for item in stragglers if item.delay.part is part]
+            if any(not delay.is_certain or delay.name in trial.next_names for delay in suspects):
+                healthy_names.append(trial.name)
+                stragglers = self._end_failed_trial(part, stragglers, now)
+                healthy_names += [d.name for d in suspects if part is Part.CPU]
+            elif all(key[1] is not part for key in current):
+                self._trials[part] = trial._replace(normal_count=trial.normal_count + 1)
+                if trial.normal_count + 1 >= MIN_SLOW_STEP_COUNT:
+                    del self._trials[part]
+        return stragglers, healthy_names
+
+    def record_eviction(self, delay: Delay) -> None:
+        """Note that the job leaves out the node of `delay`."""
+        is_last = delay.name in self._last_names.pop(delay.part, ())
+        if not delay.is_certain:
+            self._trials[delay.part] = _Trial(delay.name, frozenset() if is_last else delay.peers)
+
+    def _get_episode(self, key: tuple[str, Part]) -> _Episode:
+        return self._episodes.setdefault(key, _Episode())
+
+    def _end_failed_trial(
+        self, part: Part, stragglers: list[Straggler], now: float
+    ) -> list[Straggler]:
+        """Return the `stragglers` that remain: of `part`, those that the trial has left to try."""
+        names = self._last_names[part] = self._trials.pop(part).next_names
+        remaining = [s for s in stragglers if s.delay.part is not part or s.delay.name in names]
+        if all(straggler.delay.part is not part for straggler in remaining):
+            count = self._backoffs.get(part, (now, 0))[1]
+            seconds = MIN_RETRY_SECONDS * 2 ** min(count, MAX_RETRY_DOUBLINGS)
+            self._backoffs[part] = (now + seconds, count + 1)
+            self.meter.clear_baseline(part)
+        return remaining

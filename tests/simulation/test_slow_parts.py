@@ -1,0 +1,121 @@
+"""Whichever part of a node is slow, a job soon runs as on healthy nodes, and no other is blamed."""
+
+from random import Random
+
+import pytest
+
+from soapstone.controller.stragglers.delays import Part
+from tests.support.simulation.slow_parts import SlowPartModel
+from tests.support.simulation.world import build_node
+
+MAX_SLOW_STEP_COUNT = 5
+HOLDER_PARTS = (Part.LINK, Part.DISK_WRITES, Part.DISK_READS)
+
+
+def list_used_nodes(run, part):
+    """Return the nodes whose `part` a step of `run` waits for."""
+    if part is Part.DISK_READS:
+        return sorted(set(run.partners.values()))
+    if part in HOLDER_PARTS:
+        return sorted({*run.partners, *run.partners.values()})
+    return sorted(run.outline.nodes)
+
+
+def start_random_job(monkeypatch, seed):
+    """Return the model of a job on one to six of ten nodes, whose steps take 1 to 30 s."""
+    random = Random(seed)
+    model = SlowPartModel(monkeypatch, seed, 10, random.choice([1, 2]), random.choice([1, 4, 30]))
+    strategy = random.choice(["search", "data", "pipeline"])
+    worker_count = random.choice([1, 2, 3, 6])
+    model.start_job(strategy, min_nodes=random.choice([1, worker_count]), max_nodes=worker_count)
+    return model, random
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("part", Part)
+def test_a_job_regains_its_speed_after_five_slow_steps(monkeypatch, part, seed):
+    model, random = start_random_job(monkeypatch, seed)
+    worker_count = len(model.machine.run.outline.nodes)
+    name = random.choice(list_used_nodes(model.machine.run, part))
+    model.factors[name, part] = 10
+    first_run = model.machine.run
+    model.run_steps(MAX_SLOW_STEP_COUNT)
+    assert name in first_run.profile.slowdown and part in first_run.profile.slowdown
+    for _, run in model.run_steps(3):
+        assert name not in list_used_nodes(run, part)
+        assert len(run.outline.nodes) == worker_count
+    assert model.get_status().reason == f"leaving out {name} (slow {part})"
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_noisy_nodes_cause_no_restart(monkeypatch, seed):
+    model = SlowPartModel(monkeypatch, seed, 8, scale=1 + seed % 2)
+    run = model.start_job("pipeline", max_nodes=1 + seed // 2)
+    model.deviation = 0.3
+    model.spike_probability = 0.01
+    model.run_steps(150)
+    assert model.machine.run is run
+
+
+@pytest.mark.parametrize("worker_count", [2, 3, 6])
+@pytest.mark.parametrize("part", [Part.CPU, Part.DISK_WRITES, Part.DISK_READS, Part.TOKEN_READS])
+def test_a_part_that_is_slow_on_all_nodes_evicts_none(monkeypatch, part, worker_count):
+    model = SlowPartModel(monkeypatch, 1, 8)
+    run = model.start_job("data", max_nodes=worker_count)
+    model.factors |= {(name, part): 10 for name in model.world.agents}
+    model.run_steps(20)
+    assert model.machine.run is run
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 6])
+@pytest.mark.parametrize("part", Part)
+def test_a_trial_that_changes_nothing_returns_its_node(monkeypatch, part, worker_count):
+    model = SlowPartModel(monkeypatch, 1, 8)
+    model.start_job("data", max_nodes=worker_count)
+    model.factors |= {(name, part): 10 for name in model.world.agents}
+    restart_count = len({run for _, run in model.run_steps(15)}) - 1
+    assert restart_count <= (2 if part is Part.LINK else 1)
+    assert model.machine.policy.avoidance.list_avoided() == []
+    assert len({run for _, run in model.run_steps(60)}) == 1
+
+
+@pytest.mark.parametrize("part", Part)
+def test_a_node_that_has_recovered_is_used_again(monkeypatch, part):
+    model = SlowPartModel(monkeypatch, 1, 4)
+    name = list_used_nodes(model.start_job("data"), part)[0]
+    model.factors[name, part] = 10
+    model.run_steps(10)
+    assert name not in model.machine.run.outline.nodes
+    model.factors.clear()
+    model.world.run_until(lambda: len(model.get_status().nodes) == 4, 300)
+    model.run_steps(2)
+    assert len({run for _, run in model.run_steps(30)}) == 1
+    assert model.get_status().reason is None
+
+
+def test_the_tries_of_a_node_that_stays_slow_cost_under_a_tenth(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 4, scale=10)
+    model.start_job("data")
+    model.factors["node1", Part.CPU] = 10
+    model.run_steps(MAX_SLOW_STEP_COUNT)
+    steps = model.run_steps(200)
+    assert any("node1" in run.outline.nodes for _, run in steps)
+    assert sum(seconds for seconds, _ in steps) < 1.1 * 200 * 11
+
+
+@pytest.mark.parametrize("part", [Part.CPU, Part.TOKEN_READS])
+def test_a_slow_worker_of_two_hosts_keeps_only_the_second_copy(monkeypatch, part):
+    model = SlowPartModel(monkeypatch, 1, 2)
+    model.start_job("data")
+    model.factors["node1", part] = 10
+    _, run = model.run_steps(10)[-1]
+    assert run.partners == {"node0": "node1"}
+
+
+def test_a_slow_worker_is_replaced_as_soon_as_a_node_is_free(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 3)
+    run = model.start_job("data", min_nodes=3, max_nodes=3)
+    model.factors["node1", Part.TOKEN_READS] = 10
+    assert model.run_steps(10)[-1][1] is run
+    model.world.add_node(build_node("node3"))
+    assert "node1" not in model.run_steps(3)[-1][1].outline.nodes
