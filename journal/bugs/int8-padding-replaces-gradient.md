@@ -12,7 +12,6 @@ int8 weight gradient rotates and scales a whole block of tokens.
 the input's features sees only a part of a row, so the bits would depend on the plan; and a tied padding row is tiny, not zero. Token ids are the same in every plan.
 The kernel skips products with zero. [Checked grids](../checked-grids.md#cost) has the timings.
 
-Experts have no such term. Without biases, the norms clear the gradient before it reaches them. With `attention_bias` and random weights, step 1 had an error of 207 times
-the gradient in an expert's output matrix, and step 2 had 4%. Dropping a row there would again depend on the plan, so submission refuses that job and names the cause.
+Experts got such a term [later](int8-experts-mix-padding.md).
 
 **Test.** `tests/test_gradient_errors.py`, which also shows the error of a stored job, and `test_wide_rows_are_a_second_term_that_sets_no_scale`.

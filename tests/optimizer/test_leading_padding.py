@@ -5,12 +5,13 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
-from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.resolve import resolve_job
+from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import GradientOverflowError, InputError
 from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
-from tests.support.engines import run_reference
+from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.gradient_errors import measure_errors, resolve_case
 from tests.support.gradient_scale import check_first_gradient
 from tests.support.large_gradients import (
     NON_FINITE_CONFIG,
@@ -66,9 +67,10 @@ def test_a_shallower_model_or_one_without_such_a_sample_trains(
     run_reference(resolve_job(write_deep_job(tmp_path, layer_count, sample_indices)))
 
 
-def test_int8_refuses_leading_padding_in_a_sparse_model_with_zero_biases(tmp_path):
-    config = {"attention_bias": True, "pad_token_id": 100}
-    job, _ = build_padded_job(tmp_path, config, 1, "qwen3_moe")
-    check_leading_padding(job)
-    with pytest.raises(InputError, match=r"pad_token_id = 100.* gradient of the experts"):
-        check_leading_padding(replace(job, precision="int8"))
+def test_leading_padding_leaves_the_gradient_of_int8_experts_with_zero_biases(tmp_path):
+    job = resolve_case(tmp_path, "qwen3_moe", "padding", "int8", 4, step_count=1)
+    config = job.model.config | {"attention_bias": True}
+    job = replace(job, model=replace(job.model, config=config))
+    (errors,) = measure_errors(job, tmp_path)
+    assert max(error for name, error in errors.items() if "experts" in name) < 0.2
+    assert run_engines(job, plan_job(job, build_cluster(3), "random")) == run_reference(job)

@@ -9,20 +9,16 @@ from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
-from soapstone.spec.precision import Precision
 
 _MAX_GAIN_BITS = 120
 """The fixed-point limit at the smallest scale is below 2 ** 120, and float32 ends at 2 ** 128."""
-
-_MAX_INT8_GAIN_BITS = 2
 
 
 def check_leading_padding(job: Job) -> None:
     """Raise InputError if the first step of the new `job` cannot have a usable gradient.
 
     Random weights have zero biases and a zero padding row, so leading padding has zero activations
-    in every layer. The first update ends that. int8 separates those rows in projections, but not in
-    experts.
+    in every layer. The first update ends that.
     """
     model = parse_architecture(job.model.config)
     if job.model.weights or 1 in job.skip_steps or not isinstance(model, LlamaLike):
@@ -30,11 +26,7 @@ def check_leading_padding(job: Job) -> None:
     if model.padding_index is None or model.zero_padding_index is not None:
         return
     gain_bits = _estimate_gain_bits(model)
-    if gain_bits > _MAX_GAIN_BITS:
-        effect = "is not finite in Transformers either"
-    elif gain_bits > _MAX_INT8_GAIN_BITS and job.precision == Precision.INT8 and model.experts:
-        effect = "replaces the gradient of the experts in training.precision = int8"
-    else:
+    if gain_bits <= _MAX_GAIN_BITS:
         return
     reader = JobReader(job, Mode.TRAINING)
     for sample_id in SampleSchedule(job).get_step(1):
@@ -43,8 +35,8 @@ def check_leading_padding(job: Job) -> None:
             raise InputError(
                 f"a sample of step 1 starts with pad_token_id = {model.padding_index}, whose "
                 f"embedding is zero. The {model.layer_count} layers multiply its gradient by about "
-                f"2^{gain_bits:.0f} before it reaches their biases, which {effect}; "
-                "set pad_token_id to null in the config, or to an unused id"
+                f"2^{gain_bits:.0f} before it reaches their biases, which is not finite in "
+                "Transformers either; set pad_token_id to null in the config, or to an unused id"
             )
 
 

@@ -247,6 +247,8 @@ class GraphBuilder:
             token_block=self._options.token_block,
             precision=self._options.precision,
         )
+        if isinstance(experts, Int8Experts):
+            experts.padding = self._padding
         return self.add_operator(experts)
 
     def _get_expert_dimensions(self, settings: ExpertSettings) -> tuple[Dimension, Dimension]:

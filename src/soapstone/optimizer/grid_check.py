@@ -149,7 +149,7 @@ def correct_shifts(
         parameter = errors.parameter
         shift = scale.get_shift(parameter)
         if errors.saturation > MAX_SATURATION_ERROR * errors.norm:
-            block_terms = max(2, -(-job.token_block // EXPERT_BLOCK_ROWS))
+            block_terms = 1 + -(-job.token_block // EXPERT_BLOCK_ROWS)
             limit = get_term_limit(size.block_count * graph.use_counts[parameter] * block_terms)
             spacing_bits = errors.peak_bits - (limit.bit_length() - 1)
             spacing_bits = max(spacing_bits, shift.min_spacing_bits + 1)

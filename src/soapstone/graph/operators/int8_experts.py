@@ -16,6 +16,7 @@ from soapstone.graph.operators.experts import (
     SlotProduct,
     list_gradient_operands,
 )
+from soapstone.graph.operators.int8_linear import Padding
 from soapstone.graph.tensor import Region
 from soapstone.kernels.experts.layout import get_prepared_bytes
 from soapstone.spec.plan import Phase
@@ -26,10 +27,12 @@ class Int8Experts(Experts):
     """`Experts` of quantized weights. As in `Int8Linear`, leading rows go forward in bfloat16.
 
     Each expert's output is rounded to bfloat16, so the dimension must keep experts whole.
+    The rows of `padding` are quantized apart from the others in the weight gradients.
     """
 
     result_encoding = BFLOAT16
     weight_bytes = 1
+    padding: Padding | None = None
 
     def list_preparations(self, shard: Shard) -> list[Preparation]:
         """Return both layouts of each matrix, since an expert has too few rows to amortize them."""
@@ -84,15 +87,28 @@ class Int8Experts(Experts):
     ) -> None:
         from soapstone.kernels.experts.int8_gradients import accumulate_slot_products_int8
 
-        arguments = self.name, gradient.weight, gradient.tokens, self.chains_per_block
+        term_count = self.chains_per_block + bool(self.padding)
+        arguments = self.name, gradient.weight, gradient.tokens, term_count
         roundings = [context.build_rounding(*arguments) for context, *_ in calls]
         block_keys = np.concatenate([rounding.block_keys for rounding in roundings])
-        calls[0][0].headroom_mask |= accumulate_slot_products_int8(
-            sums,
-            list_gradient_operands(gradient, calls),
-            gradient.slot_count,
-            roundings[0]._replace(
-                block_keys=block_keys, block_limit=roundings[0].block_limit / self.chains_per_block
-            ),
-            first_row=gradient.first_row,
-        )
+        rounding = roundings[0]._replace(block_limit=roundings[0].block_limit / term_count)
+        is_padding = np.concatenate([self._flag_padding(gradient.tokens, call) for call in calls])
+        terms = [(block_keys, is_padding)]
+        if is_padding.any():
+            terms.append((~block_keys, ~is_padding))
+        for keys, skipped_rows in terms:
+            calls[0][0].headroom_mask |= accumulate_slot_products_int8(
+                sums,
+                list_gradient_operands(gradient, calls),
+                gradient.slot_count,
+                rounding._replace(block_keys=keys),
+                first_row=gradient.first_row,
+                skipped_rows=skipped_rows,
+            )
+
+    def _flag_padding(self, tokens: range, call: GradientCall) -> NDArray[np.bool_]:
+        context, gates, *_ = call
+        is_padding = np.zeros(len(gates), np.bool_)
+        if self.padding:
+            is_padding[context.batch.find_padding_rows(tokens, *self.padding)] = True
+        return is_padding

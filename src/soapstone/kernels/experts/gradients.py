@@ -80,7 +80,11 @@ class KernelOperands(NamedTuple):
 
 
 def prepare_operands(
-    accumulator: NDArray[Any], batches: Sequence[GradientOperands], slot_count: int, first_row: int
+    accumulator: NDArray[Any],
+    batches: Sequence[GradientOperands],
+    slot_count: int,
+    first_row: int,
+    skipped_rows: NDArray[np.bool_] | None = None,
 ) -> KernelOperands:
     """Return the operands of `batches` after checking their shapes, and launch their sort."""
     gates, slots, rights, _ = zip(*batches, strict=True)
@@ -104,7 +108,7 @@ def prepare_operands(
     max_rows = max(1, boundaries[-1][-1])
     shape = ItemShape(*experts, max_rows, column_count, _BLOCK_COLUMNS // 2, _MIN_SHARE_ROWS)
     return KernelOperands(
-        *build_assignments(gates, slot_count, shape),
+        *build_assignments(gates, slot_count, shape, skipped_rows),
         describe_rows(slots, slot_count),
         describe_rows(rights, None),
         np.concatenate(boundaries),

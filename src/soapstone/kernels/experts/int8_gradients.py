@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.kernels import simd
 from soapstone.kernels.checksums import get_accumulator_checksum
@@ -90,12 +91,14 @@ def accumulate_slot_products_int8(
     rounding: GradientRounding,
     *,
     first_row: int = 0,
+    skipped_rows: NDArray[np.bool_] | None = None,
 ) -> int:
     """Add the chains of `accumulate_slot_products`, each rounded as in `accumulate_int8`.
 
-    `rounding` has the keys of the token blocks of all `batches`. Return the headroom mask.
+    `rounding` has the keys of the token blocks of all `batches`, and `skipped_rows` flags the rows
+    of all `batches` that add nothing. Return the headroom mask.
     """
-    operands = prepare_operands(accumulator, batches, slot_count, first_row)
+    operands = prepare_operands(accumulator, batches, slot_count, first_row, skipped_rows)
     return _accumulate_expert.run_in_order(
         len(operands.items),
         *operands,
