@@ -149,3 +149,18 @@ def test_another_file_at_the_path_of_the_jobs_has_its_own_mask(train_job):
         write_megatron(Path(name), [np.arange(80)[::-1]])
         (np.arange(80) < 20).tofile(f"{name}.loss")
     assert evaluate_loss(["valid.bin"]) == evaluate_loss(["other.bin"])
+
+
+@pytest.mark.parametrize("unmasked_name", ["x", "y"])
+def test_sources_that_share_a_validation_file_keep_their_own_masks(train_job, unmasked_name):
+    for number, name in enumerate(("x", "y", "valid")):
+        write_megatron(Path(f"{name}.bin"), [np.arange(80) + number])
+        (np.arange(80) % 4 == 0).tofile(f"{name}.bin.loss")
+    shared = {"validation_paths": ["valid.bin"]}
+    sources = [
+        {"name": name, "paths": [f"{name}.bin"], "loss_masks": name != unmasked_name, **shared}
+        for name in "xy"
+    ]
+    job = resolve_job(write_job_file(".", steps=1, data={"paths": [], "sources": sources}))
+    metrics, evaluate_loss = train_job(job)
+    assert evaluate_loss(["valid.bin"]) == metrics.validation_loss

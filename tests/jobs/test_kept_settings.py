@@ -7,6 +7,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from soapstone.jobs.compare import list_changes
+from soapstone.jobs.phases import list_phase_settings
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_resume
 from soapstone.jobs.update import update_settings
@@ -15,6 +17,7 @@ from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Invocation
+from soapstone.spec.precision import Precision
 from soapstone.spec.redaction import redact_job
 from tests.support.commands import write_job_file
 from tests.support.recipes import SOURCES, write_recipe
@@ -236,3 +239,71 @@ def test_the_settings_of_a_source_outlast_a_new_source(tmp_path):
     write_recipe(tmp_path, SOURCES | {"web": web}, steps=9)
     kept_overrides = resolve_job(path, origin=(updated, 2)).invocation.kept_overrides
     assert kept_overrides == updated.invocation.overrides and len(kept_overrides) == 2
+
+
+@pytest.mark.parametrize(
+    ("names", "weights"),
+    [
+        (("code", "web", "math"), {"code": 1, "web": 10, "math": 3}),
+        (("math", "web"), {"math": 3, "web": 10}),
+        (("math",), {"math": 3}),
+    ],
+)
+def test_an_indexed_override_stays_with_its_source(tmp_path, names, weights):
+    path = write_recipe(tmp_path, {name: SOURCES[name] for name in ("web", "math")}, steps=9)
+    job = resolve_job(path, ["data.sources[0].weight=10"])
+    write_recipe(tmp_path, {name: SOURCES[name] for name in names}, steps=9)
+    for step in (2, 3):
+        job = resolve_job(path, origin=(job, step))
+        assert list_phase_settings(job)[-1].weights == weights
+
+
+@pytest.mark.parametrize(("steps", "expected"), [((3, 5), 5), ((6,), 6), ((5, 7), 5)])
+def test_an_indexed_override_stays_with_its_phase(tmp_path, steps, expected):
+    def write_phases(steps):
+        phases = [{"start_step": step, "weights": {"web": step}} for step in steps]
+        return write_recipe(tmp_path, steps=9, phases=phases)
+
+    origin = resolve_job(write_phases([5]), ["phases[0].global_batch_size=24"]), 1
+    phases = list_phase_settings(resolve_job(write_phases(steps), origin=origin))
+    assert min(phase.start_step for phase in phases if phase.global_batch_size == 24) == expected
+
+
+def test_an_indexed_override_without_recorded_rows_must_be_repeated_after_an_edit(tmp_path):
+    path = write_recipe(tmp_path, steps=9)
+    job = resolve_job(path, ["data.sources[0].weight=10"])
+    hashes = {key: value for key, value in job.invocation.file_hashes.items() if key[-1] != "]"}
+    origin = replace(job, invocation=replace(job.invocation, file_hashes=hashes)), 2
+    assert list_phase_settings(resolve_job(path, origin=origin))[-1].weights["web"] == 10
+    write_recipe(tmp_path, dict(reversed(SOURCES.items())), steps=9)
+    with pytest.raises(InputError, match=r"--set data\.sources\[0\]\.weight, and .* have changed"):
+        resolve_job(path, origin=origin)
+    job = resolve_job(path, ["data.sources.web.weight=10"], origin=origin)
+    assert list_phase_settings(job)[-1].weights == {"code": 1, "math": 3, "web": 10}
+
+
+def test_a_source_with_a_dot_in_its_name_keeps_its_override(tmp_path):
+    path = write_recipe(tmp_path, {"web": SOURCES["web"], "web.1.7": SOURCES["math"]}, steps=9)
+    origin = resolve_job(path, ["data.sources.web.1.7.weight=9"]), 2
+    job = resolve_job(path, origin=origin)
+    assert list_phase_settings(job)[-1].weights == {"web": 6, "web.1.7": 9}
+
+
+def test_training_settings_that_a_program_has_changed_are_kept(tmp_path):
+    path = write_job_file(tmp_path, steps=9)
+    settings = {"precision": Precision.BFLOAT16, "z_loss": 0.25, "global_batch_size": 3}
+    job = resolve_job(path, origin=(replace(resolve_job(path), **settings), 2))
+    assert {name: getattr(job, name) for name in settings} == settings
+
+
+@pytest.mark.parametrize(
+    ("override", "keys"),
+    [
+        ("training.precision=int8", ["gradient_version"]),
+        ("training.skip_steps=[2]", ["gradient_version"]),
+        ("training.precision=bf16", []),
+    ],
+)
+def test_a_job_of_an_earlier_release_differs_where_its_bits_can(tmp_path, override, keys):
+    job = resolve_job(write_job_file(tmp_path, steps=9), [override])
+    assert [change.key for change in list_changes(replace(job, gradient_version=2), job)] == keys

@@ -13,6 +13,7 @@ from soapstone.data.sources import find_epoch, get_mixture
 from soapstone.jobs.phases import list_phase_settings
 from soapstone.spec.input_files import find_edited_file
 from soapstone.spec.job import Dataset, DatasetPart, InputFile, Job
+from soapstone.spec.precision import Precision
 
 _FREE_KEYS = (
     "max_position_embeddings",
@@ -42,6 +43,7 @@ def list_changes(old: Job, new: Job) -> list[Change]:
     changes = [
         *_compare_values(_get_training_values(old), _get_training_values(new)),
         *_list_start_changes(old, new),
+        *_list_arithmetic_changes(old, new),
         *_compare_values(_get_model_values(old), _get_model_values(new)),
         *_compare_values(_get_source_values(old), _get_source_values(new)),
     ]
@@ -148,6 +150,16 @@ def _list_start_changes(old: Job, new: Job) -> list[Change]:
 
     changes = _compare_values(get_hashes(old), get_hashes(new))
     return [change for change in changes if change.old and change.new]
+
+
+def _list_arithmetic_changes(old: Job, new: Job) -> list[Change]:
+    """Compare what releases have chosen differently, where that can give `old` other bits."""
+    names = []
+    if old.precision == Precision.INT8 or old.skip_steps or old.data.has_masks:
+        names.append("gradient_version")
+    if old.precision != Precision.FLOAT32:
+        names += ["float32_attention_layers", "has_float32_head"]
+    return _compare_values(*({name: getattr(job, name) for name in names} for job in (old, new)))
 
 
 def _get_training_values(job: Job) -> dict[str, object]:

@@ -59,14 +59,20 @@ def resolve_job_evaluation(source: Job, data: EvaluationData) -> Job:
     with refuse_unreadable_files():
         originals = _find_originals(urls, stored_files)
     groups, is_validation = _group_files(source, urls, originals)
-    sources = [_build_source(source, name, groups[name], originals, data) for name in groups]
+    own = {name: _select_own_files(source, name, originals) for name in groups}
+    sources = [_build_source(source, name, groups[name], own[name], data) for name in groups]
     sequence_length = data.sequence_length or source.data.sequence_length
     dataset = freeze_sources(sources, sequence_length, source.data.vocabulary_size)
     if data.uses_masks is None:
-        maskless_urls = {url for url, original in originals.items() if not original.mask}
-        files = (replace(f, mask=None) if f.file.url in maskless_urls else f for f in dataset.files)
+        files = list(dataset.files)
+        for name, part in zip(groups, dataset.list_parts(), strict=True):
+            for index in part.file_indices:
+                if not own[name].get(files[index].file.url, files[index]).mask:
+                    files[index] = replace(files[index], mask=None)
+            own_files = tuple(files[part.start_file : part.stop_file])
+            own_dataset = replace(dataset.apply_layout(part), files=own_files)
+            refuse_lost_masks(list(own[name].values()), own_dataset, (), "pass --no-loss-masks")
         dataset = replace(dataset, files=tuple(files))
-        refuse_lost_masks(list(originals.values()), dataset, (), "pass --no-loss-masks")
     job = replace(
         source,
         data=dataset,
@@ -98,6 +104,20 @@ def _find_originals(urls: Sequence[str], stored_files: Sequence[TokenFile]) -> d
 
     pairs = zip(urls, map_files(find_original, urls, urls, 0), strict=True)
     return {url: original for url, original in pairs if original is not None}
+
+
+def _select_own_files(
+    job: Job, name: str, originals: Mapping[str, TokenFile]
+) -> dict[str, TokenFile]:
+    """Return `originals` as the source `name` read them, if several sources share a file."""
+    own_files = {
+        dataset.files[index].file.url: dataset.files[index]
+        for dataset in filter(None, (job.data, job.validation))
+        for part in dataset.list_parts()
+        if part.name == name
+        for index in part.file_indices
+    }
+    return {url: own_files.get(item.file.url, item) for url, item in originals.items()}
 
 
 def _group_files(

@@ -16,6 +16,7 @@ from msgspec.structs import asdict, replace
 
 from soapstone.data.roots import is_url
 from soapstone.jobs.compare import format_changes, list_resume_changes
+from soapstone.jobs.row_overrides import follow_rows, iterate_row_identities
 from soapstone.models.overrides import SPELLINGS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Invocation, Job, Optimizer, Resources
@@ -30,6 +31,9 @@ _TRAINING_KEY = re.compile(
     r"seed|optimizer\..*|model\.overrides\..*|data\.(sequence_length|document_attention)"
     r"|training\.(global_batch_size|precision|z_loss)"
 )
+_KEPT_NAMES = ("skip_steps", "precision", "z_loss", "validate_every", "validation_samples")
+"""The keys of `[training]` that are fields of `Job`, and that a resume does not otherwise pin."""
+
 _BACKUP_KEY = "checkpoint.backup_url"
 _POSITIONS_KEY = "model.overrides.max_position_embeddings"
 
@@ -46,6 +50,10 @@ def build_invocation(
         source = replace(previous.invocation, overrides=())
     elif origin is not None:
         source = _get_source_invocation(table, *origin)
+    values = dict(_iterate_values(table))
+    values |= dict(iterate_row_identities(values))
+    hashes = {key: _hash_value(value) for key, value in values.items()}
+    source = follow_rows(source, hashes, list(map(get_override_key, overrides)))
     candidates = remove_replaced((*source.kept_overrides, *source.overrides))
     keys = [
         *map(get_override_key, (*candidates, *overrides)),
@@ -53,7 +61,6 @@ def build_invocation(
         *chain(*_SPELLING_KEYS),
     ]
     keys += [key for key in chain(*_EXCLUSIVE_KEYS) if key not in source.file_hashes]
-    hashes = {key: _hash_value(value) for key, value in _iterate_values(table)}
     hashes |= {key: value for key in keys if (value := _hash_setting(table, key))}
     hashes |= {key: _hash_value(value) for key, value in _iterate_source_paths(table)}
     edits = [f"{key}=edited" for key in keys if _is_edited(key, source.file_hashes, hashes)]
@@ -105,9 +112,15 @@ def list_unrecorded_overrides(invocation: Invocation, file: JobFile, origin: Job
 
     if not (old_hashes := origin.invocation.file_hashes):
         return []
-    old = list_settings(origin, origin.resources, skip_steps=origin.skip_steps)
-    skip_steps = normalize_skip_steps(file.training.skip_steps)
-    new = list_settings(file, file.resources.build_resources(), skip_steps=skip_steps)
+    old = list_settings(origin, origin.resources, **{n: getattr(origin, n) for n in _KEPT_NAMES})
+    training = {name: getattr(file.training, name) for name in _KEPT_NAMES}
+    training["skip_steps"] = normalize_skip_steps(file.training.skip_steps)
+    new = list_settings(file, file.resources.build_resources(), **training)
+    old["data.document_attention"] = origin.document_attention
+    new["data.document_attention"] = file.data.document_attention
+    if not (origin.mixture and origin.mixture.phases):  # Phases replace the job's batch size.
+        old["training.global_batch_size"] = origin.global_batch_size
+        new["training.global_batch_size"] = file.list_phases()[0].global_batch_size
     if _is_implied_location(origin.checkpoint.backup_url, file.checkpoint.backup_url):
         old[_BACKUP_KEY] = new[_BACKUP_KEY] = file.checkpoint.backup_url
         if file.checkpoint.backup_url is None:

@@ -143,15 +143,17 @@ def _find_table(table: dict[str, Any], names: list[str]) -> tuple[dict[str, Any]
     In an array of tables, `array.NAME` selects one by its `name`, and `array[N]` by its index.
     """
     prefix = ""
-    remaining_names = iter(names)
-    for name in remaining_names:
-        prefix += name
+    names = list(names)
+    while names:
+        prefix += (name := names.pop(0))
         indexed = re.fullmatch(r"(.+)\[([0-9]{1,9})\]", name)
         value = table.get(indexed[1], []) if indexed else table.setdefault(name, {})
         is_array = isinstance(value, list) and all(isinstance(row, dict) for row in value)
         if indexed:
             value = dict(enumerate(value)).get(int(indexed[2])) if is_array else None
-        elif is_array and (row_name := next(remaining_names, None)):
+        elif is_array and names:
+            row_name = ".".join(names)  # A name can have dots, and rows with names have no tables.
+            names.clear()
             name = f"{name}.{row_name}"
             rows = (item for item in enumerate(value) if item[1].get("name") == row_name)
             index, value = next(rows, (None, None))
