@@ -118,6 +118,17 @@ def test_compressed_inputs_give_the_tokens_of_their_content(suffix):
     assert tokenize_content(files) == (2 * DOCUMENTS + b"red\0", 0)
 
 
+@pytest.mark.parametrize("padding_bytes", [4, 2**20 + 4])
+def test_xz_streams_may_be_padded_by_a_multiple_of_four_zeros(padding_bytes):
+    content = b"".join(
+        lzma.compress(part) + bytes(padding_bytes) for part in (LINES[:20], LINES[20:])
+    )
+    assert tokenize_content({"a.jsonl.xz": content}) == (DOCUMENTS, 0)
+    for suffix in (b"\0", b"junk"):
+        with pytest.raises(InputError, match="truncated or corrupt"):
+            tokenize_content({"b.jsonl.xz": content + suffix})
+
+
 @pytest.mark.parametrize("options", [{}, {"skips_invalid": True}])
 @pytest.mark.parametrize("kind", [*COMPRESSORS, *TABLE_KINDS])
 def test_a_truncated_input_is_refused(kind, options):

@@ -1,7 +1,5 @@
 """The gradient exponent and the skipped steps survive every way to continue a job."""
 
-from soapstone.data.schedule import SampleSchedule
-from soapstone.jobs.resolve import resolve_job
 from tests.support.commands import (
     check_equals_reference,
     get_refusal,
@@ -10,27 +8,12 @@ from tests.support.commands import (
     read_steps,
     run_command,
     run_reference,
-    write_job_file,
 )
-from tests.support.large_gradients import NON_FINITE_CONFIG, SPIKE_CONFIG, write_padded_tokens
+from tests.support.large_gradients import NON_FINITE_CONFIG, SPIKE_CONFIG, write_padded_job
 from tests.support.local_clusters import start_local
 
 NODE_OPTIONS = ("--nodes", 2, "--cores-per-node", 1)
 SMALL_SPIKE_CONFIG = SPIKE_CONFIG | {"rms_norm_eps": 1e-10}
-
-
-def write_padded_job(directory, config, **checkpoint):
-    """Write a job with a redo log, in whose step 2 one sample starts with padding."""
-    path = write_job_file(
-        directory,
-        "qwen2",
-        config=config,
-        optimizer={"learning_rate": 0.0},
-        checkpoint={"snapshot_every": 3, **checkpoint},
-    )
-    sample = SampleSchedule(resolve_job(path)).get_step(2)[0]
-    write_padded_tokens(directory / "tokens.bin", [sample.index])
-    return path
 
 
 def test_exports_and_backups_keep_the_exponent(tmp_path):

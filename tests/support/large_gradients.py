@@ -4,7 +4,9 @@ from msgspec.structs import replace
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.data.schedule import SampleSchedule
+from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.job import Optimizer
+from tests.support.commands import write_job_file
 from tests.support.jobs import build_tiny_job, generate_tokens
 
 PAD_TOKEN_ID = 100
@@ -38,3 +40,17 @@ def build_padded_job(directory, config, padded_step, family="qwen2", **overrides
     write_padded_tokens(path, [index])
     data = freeze_dataset([str(path)], "uint16", SEQUENCE_LENGTH, "concatenate", None, 101)
     return replace(job, data=data), index
+
+
+def write_padded_job(directory, config, **checkpoint):
+    """Write a job with a redo log, in whose step 2 one sample starts with padding."""
+    path = write_job_file(
+        directory,
+        "qwen2",
+        config=config,
+        optimizer={"learning_rate": 0.0},
+        checkpoint={"snapshot_every": 3, **checkpoint},
+    )
+    sample = SampleSchedule(resolve_job(path)).get_step(2)[0]
+    write_padded_tokens(directory / "tokens.bin", [sample.index])
+    return path

@@ -33,7 +33,10 @@ def run_export(
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
-    """Write the Hugging Face model of one committed step, also while the job runs."""
+    """Write the Hugging Face model of one committed step, also while the job runs.
+
+    After a Slurm job, DIR/model has the last step. Any other export of DIR first needs `rebuild`.
+    """
     from soapstone.cli.origin import OriginOptions
     from soapstone.jobs.invocation import add_overrides
     from soapstone.jobs.model_sources import replace_tokenizer

@@ -33,7 +33,7 @@ def run_submit(
     starts_new_epoch: options.NewEpoch = False,
     continues_epoch: options.ContinueEpoch = False,
     idempotency_key: Annotated[
-        str | None, typer.Option(help="Submissions with the same key create one job.")
+        str | None, typer.Option(help="Your submissions with the same key create one job.")
     ] = None,
     address: options.Address = None,
     ca_file: options.CaFile = None,
@@ -163,7 +163,7 @@ def run_resume(
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
-    """Continue a paused, failed or cancelled job."""
+    """Continue a paused, failed or cancelled job, unless it is sealed or has a wrong step."""
     client = create_client(address, ca_file)
     if accepts_timestamps:
         from soapstone.jobs.file_versions import accept_versions

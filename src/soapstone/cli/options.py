@@ -100,7 +100,8 @@ ResumeFrom = Annotated[
     typer.Option(
         "--resume-from",
         metavar="JOB_ID|DIR",
-        help="Start from the full state of another job, a `train` directory or a backup.",
+        help="Start from a job, a backup, a full-state export or, except in `submit`, a `train` "
+        "directory.",
     ),
 ]
 NewEpoch = Annotated[

@@ -37,9 +37,16 @@ def _open_zstandard(stream: Any) -> Any:
 
 
 class _ConcatenatedStreams(io.RawIOBase):
-    """Decompresses all of `stream`. `bz2.open` and `lzma.open` end silently at a bad later part."""
+    """Decompresses all of `stream`. `bz2.open` and `lzma.open` end silently at a bad later part.
 
-    def __init__(self, create_decompressor: Callable[[], Any], stream: Any) -> None:
+    If `has_padding`, a multiple of four zero bytes may follow each part, as the xz format allows.
+    """
+
+    def __init__(
+        self, create_decompressor: Callable[[], Any], stream: Any, has_padding: bool
+    ) -> None:
+        self._has_padding = has_padding
+        self._is_finished = False
         self._create_decompressor = create_decompressor
         self._decompressor = create_decompressor()
         self._stream = stream
@@ -51,8 +58,7 @@ class _ConcatenatedStreams(io.RawIOBase):
         while True:
             compressed = b""
             if self._decompressor.eof:
-                compressed = self._decompressor.unused_data or self._stream.read(_HEAD_BYTES)
-                if not compressed:
+                if not (compressed := self._read_next_part()):
                     return 0
                 self._decompressor = self._create_decompressor()
             elif self._decompressor.needs_input:
@@ -63,9 +69,26 @@ class _ConcatenatedStreams(io.RawIOBase):
                 buffer[: len(content)] = content
                 return len(content)
 
+    def _read_next_part(self) -> bytes:
+        """Return the first bytes of the part after the finished one, or none at the end."""
+        if self._is_finished:
+            return b""
+        head: bytes = self._decompressor.unused_data or self._stream.read(_HEAD_BYTES)
+        padding_bytes = 0
+        while self._has_padding and head.startswith(b"\0"):
+            remainder = head.lstrip(b"\0")
+            padding_bytes += len(head) - len(remainder)
+            head = remainder or self._stream.read(_HEAD_BYTES)
+        if padding_bytes % 4:
+            raise EOFError(f"a stream's padding has {padding_bytes} bytes, not a multiple of 4")
+        self._is_finished = not head
+        return head
 
-def _open_streams(create_decompressor: Callable[[], Any], stream: Any) -> io.BufferedReader:
-    return io.BufferedReader(_ConcatenatedStreams(create_decompressor, stream))
+
+def _open_streams(
+    create_decompressor: Callable[[], Any], stream: Any, has_padding: bool = False
+) -> io.BufferedReader:
+    return io.BufferedReader(_ConcatenatedStreams(create_decompressor, stream, has_padding))
 
 
 class _Compression(NamedTuple):
@@ -78,7 +101,9 @@ _COMPRESSIONS = (
     _Compression("gzip", rb"\x1f\x8b", gzip.open),
     _Compression("Zstandard", rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18", _open_zstandard),
     _Compression(
-        "xz", rb"\xfd7zXZ", partial(_open_streams, partial(lzma.LZMADecompressor, lzma.FORMAT_XZ))
+        "xz",
+        rb"\xfd7zXZ",
+        partial(_open_streams, partial(lzma.LZMADecompressor, lzma.FORMAT_XZ), has_padding=True),
     ),
     _Compression("bzip2", rb"BZh\d1AY&SY", partial(_open_streams, bz2.BZ2Decompressor)),
 )

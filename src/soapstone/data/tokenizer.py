@@ -38,6 +38,10 @@ BYTES_VOCABULARY_SIZE = 256
 _CONVENTIONAL_EOS_TOKENS = ("<|endoftext|>", "</s>")
 _VOCABULARY_FILES = (PIPELINE_NAME, "vocab.json", "vocab.txt")
 _OTHER_IDS = f"the class that Transformers selects gives other ids than {PIPELINE_NAME} alone"
+_OTHER_IDS_WARNING = (
+    f"{_OTHER_IDS}. `tokenize` and exports give those of Transformers, so this matters only if "
+    f"another program has made some of your token files from {PIPELINE_NAME}: tokenize those again"
+)
 _NO_VOCABULARY = (
     f"the tokenizer has settings, but none of {', '.join(_VOCABULARY_FILES)}, "
     f"{', '.join(OPAQUE_VOCABULARY_FILES)}; copy its vocabulary file into each export"
@@ -117,7 +121,7 @@ def _prepare_export(
         loaded.export_files or unchanged,
         loaded.vocabulary_size,
         loaded.trailing_added_count,
-        f"{_OTHER_IDS}; exports give those of Transformers" if loaded.differs_from_file else None,
+        _OTHER_IDS_WARNING if loaded.differs_from_file else None,
         loaded.is_export_rounded,
     )
 
@@ -192,7 +196,7 @@ def load_encoder(
     with prefix_errors(f"{directory} is not a tokenizer that Transformers loads"):
         loaded = load_with_transformers(files, hub_id=hub_id)
     if loaded.differs_from_file:
-        warn_user(f"{directory}: {_OTHER_IDS}; the output has those of Transformers")
+        warn_user(f"{hub_id or directory}: {_OTHER_IDS_WARNING}")
     _check_eos_token(directory, files)
     tokenizer = parse_pipeline(loaded.pipeline)
     tokenizer.encode_special_tokens = loaded.splits_special_tokens

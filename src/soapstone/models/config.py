@@ -11,7 +11,13 @@ from soapstone.data.file_status import check_readable, exists, list_existing_fil
 from soapstone.data.files import read_json_object
 from soapstone.data.filesystems import refuse_unreadable_files
 from soapstone.data.fingerprints import choose_check, freeze_file
-from soapstone.data.hub import is_hub_id, locate_source, pin_revision, resolve_directory
+from soapstone.data.hub import (
+    find_cached_hub_id,
+    is_hub_id,
+    locate_source,
+    pin_revision,
+    resolve_directory,
+)
 from soapstone.data.locations import get_parent_url, locate_file
 from soapstone.data.parallel import map_files
 from soapstone.data.tokenizer import BYTES_VOCABULARY_SIZE, ExportedTokenizer
@@ -132,7 +138,8 @@ def attach_tokenizer(
             exported = prepare_model_tokenizer(model, files, may_round_scores)
         _check_vocabulary_size(model, exported)
     if exported.warning:
-        warn_user(f"model.tokenizer = {directory!r}: {exported.warning}")
+        name = directory and (find_cached_hub_id(directory) or directory)
+        warn_user(f"model.tokenizer = {name!r}: {exported.warning}")
     return replace(
         model,
         tokenizer=directory,

@@ -13,7 +13,7 @@ from tests.support.faults.launcher import Launcher
 from tests.support.jobs import build_tiny_job
 from tests.support.local_clusters import UserSession
 
-pytestmark = pytest.mark.exclusive
+pytestmark = pytest.mark.process
 
 # By copy count, what the page, `status` and `doctor` say.
 COPY_TEXTS = {
