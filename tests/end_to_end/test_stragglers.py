@@ -53,6 +53,7 @@ def test_a_slow_node_gets_fewer_micro_batches_without_a_restart(tmp_path):
         steps=100_000,
         training=training,
         optimizer={"schedule": "constant"},
+        resources={"min_nodes": 3},  # Else the job soon leaves the node out.
     )
     output = tmp_path / "output"
     arguments = ("--output", output, "--nodes", 3, "--cores-per-node", 1, "--strategy", "data")
@@ -72,6 +73,35 @@ def test_a_slow_node_gets_fewer_micro_batches_without_a_restart(tmp_path):
             command.wait_until(has_moved_work)
         assert all(item.speed.cpu > 0 for item in client.list_nodes())
         assert {row.generation for row in client.get_history(status.job_id)} == {status.generation}
+    results = read_results(output)
+    assert results == read_results(run_reference(job_path, "--set", f"steps={len(results)}"))
+
+
+def test_a_pipeline_replaces_a_slow_worker_by_an_idle_node(tmp_path):
+    job_path = write_job_file(
+        tmp_path,
+        config=CONFIG,
+        steps=100_000,
+        training={"global_batch_size": 48, "token_block": 32, "feature_block": 64},
+        optimizer={"schedule": "constant"},
+        resources={"min_nodes": 2, "max_nodes": 2},
+    )
+    output = tmp_path / "output"
+    arguments = ("--output", output, "--nodes", 3, "--cores-per-node", 1, "--strategy", "pipeline")
+    with BackgroundCommand(tmp_path / "log", "train", job_path, *arguments) as command:
+        command.wait_for_step(output, 1)
+        cluster = read_json(output / "cluster.json")
+        client = Client(cluster["address"], cluster["token"])
+        (status,) = client.list_jobs()
+        node = next(node for node in cluster["nodes"] if node["name"] in status.nodes)
+
+        def has_replaced_node():
+            (status,) = client.list_jobs()
+            is_named = f"{node['name']} (slow " in (status.reason or "")
+            return is_named and status.profile and node["name"] not in status.nodes
+
+        with throttle_processes(psutil.Process(node["pid"]).children(recursive=True)):
+            command.wait_until(has_replaced_node)
     results = read_results(output)
     assert results == read_results(run_reference(job_path, "--set", f"steps={len(results)}"))
 

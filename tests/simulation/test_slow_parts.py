@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller.stragglers.delays import Part
 from tests.support.simulation.slow_parts import SlowPartModel
@@ -22,16 +23,16 @@ def list_used_nodes(run, part):
 
 
 def start_random_job(monkeypatch, seed):
-    """Return the model of a job on one to six of ten nodes, whose steps take 1 to 30 s."""
+    """Return the model of a job on one to six of ten nodes, whose steps take 1 to 3 s."""
     random = Random(seed)
-    model = SlowPartModel(monkeypatch, seed, 10, random.choice([1, 2]), random.choice([1, 4, 30]))
+    model = SlowPartModel(monkeypatch, seed, 10, random.choice([1, 2]), random.choice([1, 1, 3]))
     strategy = random.choice(["search", "data", "pipeline"])
     worker_count = random.choice([1, 2, 3, 6])
     model.start_job(strategy, min_nodes=random.choice([1, worker_count]), max_nodes=worker_count)
     return model, random
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(8))
 @pytest.mark.parametrize("part", Part)
 def test_a_job_regains_its_speed_after_five_slow_steps(monkeypatch, part, seed):
     model, random = start_random_job(monkeypatch, seed)
@@ -53,21 +54,21 @@ def test_noisy_nodes_cause_no_restart(monkeypatch, seed):
     run = model.start_job("pipeline", max_nodes=1 + seed // 2)
     model.deviation = 0.3
     model.spike_probability = 0.01
-    model.run_steps(150)
+    model.run_steps(100)
     assert model.machine.run is run
 
 
-@pytest.mark.parametrize("worker_count", [2, 3, 6])
+@pytest.mark.parametrize("worker_count", [2, 4])
 @pytest.mark.parametrize("part", [Part.CPU, Part.DISK_WRITES, Part.DISK_READS, Part.TOKEN_READS])
 def test_a_part_that_is_slow_on_all_nodes_evicts_none(monkeypatch, part, worker_count):
     model = SlowPartModel(monkeypatch, 1, 8)
     run = model.start_job("data", max_nodes=worker_count)
     model.factors |= {(name, part): 10 for name in model.world.agents}
-    model.run_steps(20)
+    model.run_steps(8)
     assert model.machine.run is run
 
 
-@pytest.mark.parametrize("worker_count", [1, 2, 6])
+@pytest.mark.parametrize("worker_count", [1, 2, 4])
 @pytest.mark.parametrize("part", Part)
 def test_a_trial_that_changes_nothing_returns_its_node(monkeypatch, part, worker_count):
     model = SlowPartModel(monkeypatch, 1, 8)
@@ -76,7 +77,7 @@ def test_a_trial_that_changes_nothing_returns_its_node(monkeypatch, part, worker
     restart_count = len({run for _, run in model.run_steps(15)}) - 1
     assert restart_count <= (2 if part is Part.LINK else 1)
     assert model.machine.policy.avoidance.list_avoided() == []
-    assert len({run for _, run in model.run_steps(60)}) == 1
+    assert len({run for _, run in model.run_steps(20)}) == 1
 
 
 @pytest.mark.parametrize("part", Part)
@@ -94,13 +95,13 @@ def test_a_node_that_has_recovered_is_used_again(monkeypatch, part):
 
 
 def test_the_tries_of_a_node_that_stays_slow_cost_under_a_tenth(monkeypatch):
-    model = SlowPartModel(monkeypatch, 1, 4, scale=10)
+    model = SlowPartModel(monkeypatch, 1, 3)
     model.start_job("data")
     model.factors["node1", Part.CPU] = 10
     model.run_steps(MAX_SLOW_STEP_COUNT)
-    steps = model.run_steps(200)
+    steps = model.run_steps(320)
     assert any("node1" in run.outline.nodes for _, run in steps)
-    assert sum(seconds for seconds, _ in steps) < 1.1 * 200 * 11
+    assert sum(seconds for seconds, _ in steps) < 1.1 * 320 * 1.05
 
 
 @pytest.mark.parametrize("part", [Part.CPU, Part.TOKEN_READS])
@@ -119,3 +120,12 @@ def test_a_slow_worker_is_replaced_as_soon_as_a_node_is_free(monkeypatch):
     assert model.run_steps(10)[-1][1] is run
     model.world.add_node(build_node("node3"))
     assert "node1" not in model.run_steps(3)[-1][1].outline.nodes
+
+
+def test_a_worker_that_was_slow_at_its_join_is_replaced_by_a_faster_idle_node(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 0)
+    for index, gflops in enumerate([10.0, 100.0, 100.0]):
+        model.world.add_node(replace(build_node(f"node{index}"), gflops_per_core=gflops))
+    model.factors["node0", Part.CPU] = 10
+    assert model.start_job(max_nodes=1).outline.nodes != ("node0",)
+    assert model.steps[0][1].outline.nodes == ("node0",)

@@ -59,7 +59,10 @@ def test_streams_store_and_replay_their_parts_of_each_group(stores, stream_count
         assert writer.sent_bytes == 12 * 100 * 12
         assert writer.holder_seconds.keys() == writer.disk_seconds.keys() == {"a", "b"}
         assert len(stores[0].list_files()) == file_count
+        assert (writer.replayed_bytes, writer.replay_seconds) == (0, {})
         result = writer.write_state(StateKey(2, 1), update_states(states), GROUPS)
+        assert writer.replayed_bytes == 12 * 100 * 12 + writer.sent_bytes
+        assert writer.replay_seconds.keys() == {"b"} and writer.replay_seconds["b"] > 0
     assert result == (compute_digest(states, 2), ("a", "b"))
     assert len(replayers) == min(stream_count, 7)
     for store in stores:

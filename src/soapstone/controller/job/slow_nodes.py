@@ -6,6 +6,7 @@ copies needs no new plan.
 
 from collections.abc import Sequence
 from math import inf
+from statistics import median_low
 
 from soapstone.controller.job.avoidance import Avoidance
 from soapstone.controller.job.phases import Restart
@@ -56,7 +57,9 @@ class SlowNodePolicy:
         usual_rate = meter.usual_cpu_rate if worker_count == 1 else None
         self._plans.observe_step(run, step, self._view.cluster, settings.planning, usual_rate)
         speeds = membership.speeds.get_recent(run.outline.nodes)
-        run.delays = meter.measure_step(step.reports, step.seconds, membership.known, speeds)
+        known = membership.known
+        spare_gflops = median_low([known[n].gflops_per_core for n in self._list_spares(run)] or [0])
+        run.delays = meter.measure_step(step.reports, step.seconds, known, speeds, spare_gflops)
         stragglers, healthy_names = self._detector.add_step(
             run.delays, step.seconds, run.nodes, context.environment.get_time()
         )
@@ -123,7 +126,7 @@ class SlowNodePolicy:
         """
         membership = self._context.membership
         workers = run.outline.nodes
-        spare_names = sorted(self._find_free_nodes().difference(workers))[: len(stragglers)]
+        spare_names = self._list_spares(run)[: len(stragglers)]
         max_count = len(workers) + len(spare_names) - self._get_min_nodes()
         stragglers = stragglers[: max(0, max_count)]
         if not stragglers or self._plans.is_eviction_awaited():
@@ -161,12 +164,13 @@ class SlowNodePolicy:
         for name in straggler.delay.peers:
             self._context.membership.speeds.forget_node(name)
 
-    def _find_free_nodes(self) -> set[str]:
-        """Return the granted and the idle nodes that the job does not avoid."""
+    def _list_spares(self, run: Run) -> list[str]:
+        """Return the granted and the idle nodes that the job neither avoids nor computes on."""
         membership = self._context.membership
         names = (node.name for node in membership.list_usable())
         idle_names = {name for name in names if membership.members[name].heartbeat.worker is None}
-        return (idle_names | self._view.grant.available).difference(self._avoidance.list_avoided())
+        free_names = idle_names | self._view.grant.available
+        return sorted(free_names.difference(self._avoidance.list_avoided(), run.outline.nodes))
 
     def _get_min_nodes(self) -> int:
         sizing = self._context.writer.desired.sizing

@@ -11,7 +11,7 @@ from math import inf
 from statistics import median_high, median_low
 from typing import NamedTuple
 
-from soapstone.controller.nodes.calibration import NodeWork
+from soapstone.controller.nodes.calibration import MAX_STRAGGLER_SHARE, NodeWork
 from soapstone.controller.nodes.speeds import MIN_SLOWDOWN_FACTOR
 from soapstone.protocol.messages import StepStored
 from soapstone.protocol.speed import Speed, Speeds
@@ -131,15 +131,17 @@ class DelayMeter:
         step_seconds: float,
         nodes: Mapping[str, Node],
         speeds: Speeds,
+        spare_gflops: float = 0.0,
     ) -> list[Delay]:
         """Return the delays of the step with the workers' `reports`, the longest first.
 
-        `speeds` are the workers' recent speeds, relative to their profiles in `nodes`.
+        `speeds` are the workers' recent speeds, relative to their profiles in `nodes`. A worker
+        that was slow when it joined is slow beside the idle nodes' `spare_gflops` for each core.
         """
         works = [report.work for report in reports.values()]
         commit_seconds = _compute_commit_wait(reports.values(), step_seconds)
         read_seconds = max(work.wait_seconds.get(WaitReason.SAMPLES, 0.0) for work in works)
-        cpu_delays = self._measure_cpus(reports, step_seconds, nodes, speeds)
+        cpu_delays = self._measure_cpus(reports, step_seconds, nodes, speeds, spare_gflops)
         link_seconds = max(commit_seconds, step_seconds - (self.usual_step_seconds or 0.0))
         delays = [
             *self._compare_nodes(Part.DISK_WRITES, _list_writes(reports), commit_seconds),
@@ -194,8 +196,9 @@ class DelayMeter:
         step_seconds: float,
         nodes: Mapping[str, Node],
         speeds: Speeds,
+        spare_gflops: float,
     ) -> dict[str, Delay]:
-        """Return the workers with slow CPUs. One that has lost its share still updates chunks.
+        """Return the workers with slow CPUs.
 
         `speeds` lag behind a recovery, and a step's rates can be lower bounds, so both count.
         """
@@ -210,12 +213,20 @@ class DelayMeter:
         delays = {}
         for name, report in reports.items():
             cpu = max(speeds.get(name, Speed()).cpu, rates.get(name, 0.0) / (usual_rate or inf))
-            if MIN_SLOWDOWN_FACTOR * cpu < 1:
-                is_idle = report.work.idle_cpu_share is not None and name not in works
-                seconds = min(step_seconds, inf if is_idle else report.work.busy_seconds)
-                description = f"the CPU of {name} computes at {cpu:.0%} of its usual speed"
-                delay = Delay(name, Part.CPU, 1 / cpu, seconds * (1 - cpu), description)
-                delays[name] = delay._replace(speed=Speed(cpu), is_certain=has_peers or is_idle)
+            factor, reference = 1 / cpu, "its usual speed"
+            if is_outpaced := spare_gflops > MIN_SLOWDOWN_FACTOR * nodes[name].gflops_per_core:
+                factor *= spare_gflops / nodes[name].gflops_per_core
+                reference = "the idle nodes' speed"
+            if factor > MIN_SLOWDOWN_FACTOR:
+                if name in works:
+                    seconds = min(step_seconds, _compute_cpu_excess(name, works, factor))
+                else:  # A worker that has lost its share still updates its chunks.
+                    seconds = step_seconds * (report.work.idle_cpu_share is not None)
+                description = f"the CPU of {name} computes at {1 / factor:.0%} of {reference}"
+                is_certain = has_peers or is_outpaced or name not in works
+                delays[name] = Delay(
+                    name, Part.CPU, factor, seconds, description, 0.0, Speed(cpu)
+                )._replace(is_certain=is_certain)
             elif name in works and not has_peers:
                 self._baselines[Part.CPU].append(_Timing(works[name].cpu_share, rates[name]))
         return delays
@@ -266,6 +277,20 @@ class DelayMeter:
                 peers,
                 is_certain=has_peers and not others,
             )
+
+
+def _compute_cpu_excess(name: str, works: Mapping[str, NodeWork], factor: float) -> float:
+    """Return the time that worker `name` has lost by computing `factor` times too slowly.
+
+    Small tasks, such as an embedding's, run below the cost model's rate on any node. So unless the
+    worker is preempted, only time beyond half of the median worker's counts.
+    """
+    work = works[name]
+    expected_seconds = work.busy_seconds / factor
+    if work.cpu_share >= MAX_STRAGGLER_SHARE * median_high(w.cpu_share for w in works.values()):
+        median_seconds = median_low(other.busy_seconds for other in works.values())
+        expected_seconds = max(expected_seconds, median_seconds / 2)
+    return max(0.0, work.busy_seconds - expected_seconds)
 
 
 def _compute_commit_wait(reports: Iterable[StepStored], step_seconds: float) -> float:
