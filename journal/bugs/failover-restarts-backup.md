@@ -9,8 +9,9 @@
 **Fix.** A backup to a path continues, and the node names it in its next `Join`. The new controller sends its request to that node, which waits for the running
 attempt and then finds the backup complete.
 
-**What remains.** A backup to S3 still starts again. A node that is cut off cannot know whether another has got the same request, and two uploads of one
-backup could mix their files, whereas a path is published by one rename.
+**S3.** At first a backup to S3 still started again: a node that is cut off cannot know whether another has got the same request, and two uploads of one
+backup could mix their files. But all attempts write the same parts. So the parts continue, and only the small files and the manifest wait until a controller has
+repeated the request. Without one, the attempt ends at its timeout.
 
-**Test.** `test_only_a_backup_to_a_path_outlasts_its_session` in `tests/node/test_backup_service.py`, and
+**Test.** `test_a_backup_outlasts_its_session` in `tests/node/test_backup_service.py`, `test_an_upload_is_completed_only_while_it_is_requested` in `tests/node/test_backup_followers.py`, and
 `test_a_new_controller_asks_the_node_that_is_still_writing_a_backup` in `tests/simulation/test_backup_sources.py`.

@@ -36,7 +36,7 @@ def test_a_job_is_sized_on_a_smaller_node_if_the_largest_lacks_disk():
 def test_a_job_is_refused_if_only_its_estimate_fits(monkeypatch):
     monkeypatch.setattr(FitCheck, "candidates", [Mock(estimate=Mock(step_seconds=1.0))])
     job = describe_job(512, 3, sequence_length=16384)
-    cluster = describe_cluster(2, memory_bytes=420 * MIB)
+    cluster = describe_cluster(2, memory_bytes=484 * MIB)
     with pytest.raises(InputError, match="does not fit on 2 nodes"):
         size_job(Specification(job, Planning("pipeline")), cluster)
 

@@ -17,9 +17,11 @@ from soapstone.node import backup_leader, backup_process
 from soapstone.node.backup_messages import FollowerTask, PartRequest
 from soapstone.node.backup_parts import PartWriter
 from soapstone.node.backup_service import BackupService
+from soapstone.node.backups import back_up_state
 from soapstone.optimizer.state import ChunkState
+from soapstone.planner.planning import plan_job
 from soapstone.protocol.checkpoint import ChunkShard
-from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.encoding import compress_broadcast, compress_value, decompress_value
 from soapstone.protocol.messages import BackupFollower, WriteBackup
 from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.job import Job
@@ -29,6 +31,7 @@ from tests.support.backups import run_backup_in_process
 from tests.support.commands import wait_until
 from tests.support.faults.recorder import compute_backup_digest
 from tests.support.jobs import build_tiny_job
+from tests.support.planning import describe_cluster, describe_job
 from tests.support.s3 import serve_s3
 
 
@@ -246,3 +249,36 @@ def test_an_owner_opens_only_the_files_of_its_chunks(nodes, tmp_path, monkeypatc
     weights.load_initial_state(job, graph, {chunk.number: state})
     assert urls == [getattr(backup.state, field)[-1].url for field in ChunkState._fields]
     assert all(values.any() for values in state)
+
+
+def test_a_follower_leaves_its_memory_to_the_worker_of_another_job(
+    nodes, tmp_path, monkeypatch, caplog
+):
+    service = BackupService(nodes[1].store, stores.SECRET)
+    nodes[1].server.follow_backup = service.follow_backup
+    plan = plan_job(describe_job(64, 1), describe_cluster(1), "data")
+    start = SimpleNamespace(job_id="other", plan=compress_broadcast(plan))
+    service.writers.get_start = lambda: start
+    service.writers.limit_bytes = plan.predicted.peak_memory_bytes + (1 << 20)
+    request = store_state(nodes, tmp_path)
+    delay_leader(monkeypatch, lambda _: "job other needs the node's memory" in caplog.text)
+    run_backup_in_process(nodes[0], replace(request, followers=request.followers[:1]))
+    check_backup(request, tmp_path)
+
+
+def test_an_upload_is_completed_only_while_it_is_requested(nodes, tmp_path):
+    path = tmp_path / "bucket/step"
+    request = replace(store_state(nodes, tmp_path), url=f"local://{path}", followers=())
+    is_requested = threading.Event()
+    listings = []
+
+    def record_listing_and_wait(timeout_seconds):
+        listings.append({item.suffix for item in path.rglob("*.*")})
+        return len(listings) > 1
+
+    is_requested.wait = record_listing_and_wait
+    back_up_state(
+        nodes[0].store, request, stores.SECRET, threading.Event(), is_requested=is_requested
+    )
+    assert listings == [{".safetensors"}] * 2
+    assert (path / "state.json").exists()

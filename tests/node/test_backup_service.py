@@ -41,7 +41,7 @@ def test_hung_backups_time_out_and_delay_no_other_destination(
     is_released = threading.Event()
     hung_writers = queue.Queue()
 
-    def hang_or_return(store, request, secret, is_cancelled, on_progress):
+    def hang_or_return(store, request, secret, is_cancelled, *_):
         if request.job_id.startswith("hung"):
             hung_writers.put(is_cancelled)
             is_released.wait()
@@ -67,12 +67,12 @@ def test_hung_backups_time_out_and_delay_no_other_destination(
 
 
 @pytest.mark.parametrize("backup_url", ["/shared", "s3://bucket"])
-def test_only_a_backup_to_a_path_outlasts_its_session(monkeypatch, tmp_path, backup_url):
+def test_a_backup_outlasts_its_session(monkeypatch, tmp_path, backup_url):
     is_released = threading.Event()
     cancellations = queue.Queue()
 
-    def write_slowly(store, request, secret, is_cancelled, on_progress):
-        cancellations.put(is_cancelled)
+    def write_slowly(store, request, secret, is_cancelled, on_progress, on_start, is_requested):
+        cancellations.put((is_cancelled, is_requested))
         is_released.wait()
         return BackupReport()
 
@@ -81,12 +81,11 @@ def test_only_a_backup_to_a_path_outlasts_its_session(monkeypatch, tmp_path, bac
     request = build_request("job", backup_url, "ada", TIMEOUT_SECONDS)
     try:
         service.start_backup(request, lambda _: None)
-        is_cancelled = cancellations.get(timeout=TIMEOUT_SECONDS)
+        is_cancelled, is_requested = cancellations.get(timeout=TIMEOUT_SECONDS)
         service.detach_backups()
-        urls = service.list_running_urls()
+        assert (service.list_running_urls(), is_requested.is_set()) == ((request.url,), False)
         service.start_backup(request, replies.put)
-        expected = ((request.url,), False) if backup_url == "/shared" else ((), True)
-        assert (urls, is_cancelled.is_set()) == expected
+        assert is_requested.is_set() and not is_cancelled.is_set()
     finally:
         is_released.set()
     assert replies.get(timeout=TIMEOUT_SECONDS).error is None

@@ -39,7 +39,7 @@ def test_a_start_is_not_given_to_a_standby_that_is_being_reaped():
 
     zygote = StubZygote()
     task_group = asyncio.TaskGroup()
-    supervisor = Supervisor(zygote, MemoryMeter([]), task_group)
+    supervisor = Supervisor(zygote, MemoryMeter(), task_group)
     asyncio.run(restart_job())
     assert zygote.fork_count == 2
 
@@ -47,7 +47,7 @@ def test_a_start_is_not_given_to_a_standby_that_is_being_reaped():
 def test_a_worker_is_started_only_with_its_whole_specification():
     requests, starts = [], []
     supervisor = Supervisor(
-        object(), MemoryMeter([]), SimpleNamespace(create_task=lambda c: c.close())
+        object(), MemoryMeter(), SimpleNamespace(create_task=lambda c: c.close())
     )
 
     def start_worker(generation, specification_id):
@@ -92,6 +92,6 @@ def test_the_cores_are_measured_only_while_no_worker_exists():
 
     rates = []
     task_group = asyncio.TaskGroup()
-    supervisor = Supervisor(StubZygote(), MemoryMeter([]), task_group)
+    supervisor = Supervisor(StubZygote(), MemoryMeter(), task_group)
     asyncio.run(run_worker_and_measure())
     assert rates == [0.0, 100.0]

@@ -30,6 +30,13 @@ def test_the_catalog_of_kept_steps_is_planned():
     assert predict_memory(kept_job) - predict_memory(job) >= 64 * chunk_count * 480
 
 
+@pytest.mark.parametrize(("url", "mebibytes"), [("/backups", 104), ("s3://backups", 200)])
+def test_the_writer_of_backups_is_planned(url, mebibytes):
+    job = describe_job(64, 1)
+    backed_up_job = replace(job, checkpoint=Checkpoint(backup_url=url))
+    assert predict_memory(backed_up_job) - predict_memory(job) >= mebibytes << 20
+
+
 def test_the_step_that_keep_every_always_keeps_is_planned():
     job = replace(describe_job(), last_step=10, checkpoint=Checkpoint(keep_every=2))
     limited_job = replace(job, checkpoint=Checkpoint(keep_every=2, keep_latest=1))

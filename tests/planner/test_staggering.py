@@ -93,7 +93,7 @@ def test_a_memory_bound_pipeline_is_also_simulated_with_all_micro_batches_in_sli
     simulate_strategy = Mock(wraps=finalists.simulate_strategy)
     monkeypatch.setattr(finalists, "simulate_strategy", simulate_strategy)
     job = describe_job(256, 4, sequence_length=1024, batch_size=16, vocabulary_size=1024)
-    problem = Problem(job, describe_cluster(8, memory_bytes=400 << 20, network_gbit_s=1.0))
+    problem = Problem(job, describe_cluster(8, memory_bytes=464 << 20, network_gbit_s=1.0))
     finalists.search_strategy(problem, seconds=1.5)
     slices = [call.args[-1] for call in simulate_strategy.call_args_list if call.args[-1]]
     assert slices and all(s.backward_sliced_count == s.micro_batch_count for s in slices)

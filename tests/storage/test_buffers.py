@@ -6,7 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.spec.store_buffers import estimate_buffer_bytes
+from soapstone.spec.store_buffers import estimate_large_bytes, estimate_transfer_bytes
 from soapstone.storage import buffers, server
 from soapstone.storage.disk import allocate_buffer
 from tests.support.stores import JOB_ID, assert_readable, generate_states, write_states
@@ -38,4 +38,5 @@ def test_many_writers_stay_within_the_bound(open_store, count_buffer_bytes, writ
             )
         write_states([served], StateKey(1, 1), states)  # It gets the smallest buffer so far.
         assert_readable([served], StateKey(1, 1), states)
-        assert count_buffer_bytes() <= min(estimate_buffer_bytes(1, writer_count + 1), 32 << 20)
+        bound_bytes = estimate_large_bytes(1) + estimate_transfer_bytes(writer_count + 1)
+        assert count_buffer_bytes() <= min(bound_bytes, 32 << 20)

@@ -223,9 +223,9 @@ def test_a_commit_during_a_compaction_is_no_failure(open_store, states, monkeypa
     key = training.write_chains([served], 2)
     connect_to_replayer = compaction.connect_to_replayer
 
-    def commit_and_connect():
+    def commit_and_connect(store):
         served.store.apply_retain(build_retain(1, training.write_step([served], snapshots=states)))
-        return connect_to_replayer()
+        return connect_to_replayer(store)
 
     monkeypatch.setattr(compaction, "connect_to_replayer", commit_and_connect)
     compaction.compact_logs(served.store, build_retain(1, key))

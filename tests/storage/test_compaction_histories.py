@@ -19,7 +19,7 @@ MAX_PIN_COUNT = 3
 
 
 @contextmanager
-def start_replay_thread():
+def start_replay_thread(store):
     """Replace the child process, whose start takes a second."""
     parent, child = map(Connection, socket.socketpair())
     with closing(child):

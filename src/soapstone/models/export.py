@@ -114,9 +114,9 @@ def write_tensors(
     model = parse_architecture(job.model.config)
     files = list_weight_files(model, max_shard_bytes // ELEMENT_BYTES[code])
     write_config_and_index(job, graph, files, directory, dtype)
-    writer = TensorWriter(graph, lambda chunk: [read_weights(chunk)], code, thread_count)
+    writer = TensorWriter(graph, read_weights, code, thread_count)
     for file in files:
-        writer.write_files([directory / file.name], file.tensors)
+        writer.write_file(directory / file.name, file.tensors)
 
 
 def write_config_and_index(

@@ -3,7 +3,6 @@
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,50 +18,38 @@ from soapstone.spec.errors import InputError
 
 WeightReader = Callable[[Chunk], NDArray[np.float32]]
 
-FieldReader = Callable[[Chunk], Sequence[NDArray[np.float32]]]
-"""Returns a chunk's values for each of the files that are written together."""
-
-_Task = Callable[[], Iterable[NDArray[Any]] | None]
-"""Returns the next elements of each file, or None if it only fills part of a later task's array."""
+_Task = Callable[[], NDArray[Any] | None]
+"""Returns the next elements of the file, or None if it only fills part of a later task's array."""
 
 _TRANSPOSE_ROWS = 16
 _WRITEBACK_BYTES = 1 << 26
 
 
 class TensorWriter:
-    """Writes tensors as `dtype_code`. `thread_count` threads call `read_fields`, once a chunk."""
+    """Writes tensors as `dtype_code`. `thread_count` threads call `read_weights`, once a chunk."""
 
     def __init__(
-        self, graph: Graph, read_fields: FieldReader, dtype_code: str, thread_count: int
+        self, graph: Graph, read_weights: WeightReader, dtype_code: str, thread_count: int
     ) -> None:
         self.dtype = get_dtype(dtype_code)
         self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
-        self._read_fields = read_fields
+        self._read_weights = read_weights
         self._dtype_code = dtype_code
         self._thread_count = thread_count
 
-    def write_files(self, paths: Sequence[Path], tensors: Sequence[StoredTensor]) -> None:
-        """Write `tensors` in order, to one of `paths` for each field. The caller must fsync."""
-        tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor, len(paths)))
+    def write_file(self, path: Path, tensors: Sequence[StoredTensor]) -> None:
+        """Write `tensors` in order. The caller must fsync."""
+        tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor))
         shapes = {tensor.name: tensor.shape for tensor in split_stored_tensors(tensors)}
-        with ExitStack() as stack:
-            files = [stack.enter_context(path.open("wb")) for path in paths]
-            executor = stack.enter_context(ThreadPoolExecutor(self._thread_count))
-            for file in files:
-                file.write(encode_header(shapes, self._dtype_code))
+        with path.open("wb") as file, ThreadPoolExecutor(self._thread_count) as executor:
+            file.write(encode_header(shapes, self._dtype_code))
             flushed_bytes = 0
-            for blocks in run_in_order(executor, tasks, 2 * self._thread_count):
-                for file, block in zip(files, () if blocks is None else blocks, strict=False):
+            for block in run_in_order(executor, tasks, 2 * self._thread_count):
+                if block is not None:
                     file.write(block.view(np.uint8).data)
-                if (new_bytes := files[0].tell() - flushed_bytes) >= _WRITEBACK_BYTES:
-                    # Linux starts writing the range back, so that the fsync has little left to do.
-                    for descriptor in (file.fileno() for file in files):
-                        os.posix_fadvise(
-                            descriptor, flushed_bytes, new_bytes, os.POSIX_FADV_DONTNEED
-                        )
-                    flushed_bytes += new_bytes
+                flushed_bytes = start_writeback([file.fileno()], flushed_bytes, file.tell())
 
-    def _iterate_tasks(self, tensor: StoredTensor, field_count: int) -> Iterator[_Task]:
+    def _iterate_tasks(self, tensor: StoredTensor) -> Iterator[_Task]:
         chunks = [chunk for parameter in tensor.parameters for chunk in self._chunks[parameter]]
         if not tensor.is_transposed and len(tensor.parameters) == 1:
             yield from (partial(self._convert_chunk, chunk) for chunk in chunks)
@@ -71,44 +58,52 @@ class TensorWriter:
         for group in _group_chunks(chunks, tensor):
             first_expert = group[0].region.row_start // tensor.row_count
             stop_expert = group[-1].region.row_stop // tensor.row_count
-            experts = parts[first_expert:stop_expert]
-            yield from self._iterate_stack_tasks(group, experts, field_count)
+            yield from self._iterate_stack_tasks(group, parts[first_expert:stop_expert])
 
     def _iterate_stack_tasks(
-        self, chunks: Sequence[Chunk], tensors: Sequence[StoredTensor], field_count: int
+        self, chunks: Sequence[Chunk], tensors: Sequence[StoredTensor]
     ) -> Iterator[_Task]:
         """Yield the tasks that assemble `tensors`, which have one shape, from all of `chunks`."""
-        values = np.empty((field_count, len(tensors), *tensors[0].shape), self.dtype)
-        matrices = values.reshape(*values.shape[:3], -1)
-        stacks = matrices.swapaxes(2, 3) if tensors[0].is_transposed else matrices
+        values = np.empty((len(tensors), *tensors[0].shape), self.dtype)
+        matrices = values.reshape(*values.shape[:2], -1)
+        stacks = matrices.swapaxes(1, 2) if tensors[0].is_transposed else matrices
         for chunk in chunks:
             runs = [
-                (stacks[:, index, stack_rows], rows)
+                (stacks[index, stack_rows], rows)
                 for index, tensor in enumerate(tensors)
                 for stack_rows, rows in tensor.list_runs(chunk)
             ]
             yield partial(self._copy_runs, chunk, runs)
         yield lambda: values
 
-    def _convert_chunk(self, chunk: Chunk) -> list[NDArray[Any]]:
-        fields = self._read_fields(chunk)
+    def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
+        values = self._read_weights(chunk)
         try:
             with np.errstate(over="raise"):
-                return [encode_values(values, self._dtype_code) for values in fields]
+                return encode_values(values, self._dtype_code)
         except FloatingPointError:
             raise InputError(
-                f"{chunk.parameter.name} has a magnitude of {np.abs(fields).max():g}, which "
+                f"{chunk.parameter.name} has a magnitude of {np.abs(values).max():g}, which "
                 f"{self.dtype} cannot hold; export as bfloat16 or float32"
             ) from None
 
     def _copy_runs(self, chunk: Chunk, runs: list[tuple[NDArray[Any], slice]]) -> None:
-        for field, values in enumerate(self._convert_chunk(chunk)):
-            band = values.reshape(chunk.region.row_count, -1)
-            for targets, rows in runs:
-                source = band[rows]
-                for start in range(0, len(source), _TRANSPOSE_ROWS):  # These stay in the cache.
-                    stop = start + _TRANSPOSE_ROWS
-                    targets[field, start:stop] = source[start:stop]
+        band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
+        for target, rows in runs:
+            source = band[rows]
+            for start in range(0, len(source), _TRANSPOSE_ROWS):  # These stay in the cache.
+                stop = start + _TRANSPOSE_ROWS
+                target[start:stop] = source[start:stop]
+
+
+def start_writeback(descriptors: Iterable[int], flushed_bytes: int, written_bytes: int) -> int:
+    """Return the bytes of the files that Linux is writing back, which shortens their fsync."""
+    if written_bytes - flushed_bytes < _WRITEBACK_BYTES:
+        return flushed_bytes
+    for descriptor in descriptors:
+        byte_count = written_bytes - flushed_bytes
+        os.posix_fadvise(descriptor, flushed_bytes, byte_count, os.POSIX_FADV_DONTNEED)
+    return written_bytes
 
 
 def _group_chunks(chunks: Sequence[Chunk], tensor: StoredTensor) -> Iterator[list[Chunk]]:

@@ -15,7 +15,7 @@ from soapstone.node.capacity import DiskCapacity
 from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
 from soapstone.node.handover import Handover
 from soapstone.node.host import Host, identify_host
-from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free
+from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free, use_one_heap
 from soapstone.node.miscomputation import MiscomputationFile
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
@@ -65,6 +65,7 @@ def run_node(options: NodeOptions) -> None:
     if get_core_count(options) >= _MIN_BATCH_POLICY_CORES:
         with suppress(OSError):  # Some sandboxes have only the default policy.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    use_one_heap()
     with ExitStack() as stack:
         zygote = None if options.store_only else stack.enter_context(closing(Zygote()))
         agent = stack.enter_context(closing(_Agent(options, zygote)))
@@ -101,7 +102,10 @@ class _Agent:
         self._backups = BackupService(self._store, options.secret)
         self._store.directory.submit_change(self._backups, self._backups.start_cleanup)
         self._miscomputations = MiscomputationFile(Path(options.directory))
-        self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
+        self._meter = MemoryMeter(os.getpid(), zygote.process_id if zygote else None)
+        self._meter.list_writers = self._backups.writers.list_process_ids
+        if zygote is not None:
+            self._store.start_checker = zygote.fork_checker
 
     def close(self) -> None:
         self._service.close()
@@ -133,6 +137,7 @@ class _Agent:
                     task_group.create_task(self._zygote.receive_replies(self._meter.set_replayers))
                     speed = await self._zygote.wait_until_ready()
                 supervisor = Supervisor(self._zygote, self._meter, task_group)
+                self._backups.writers.get_start = supervisor.get_start
                 task_group.create_task(self._limit_memory_between_sessions(supervisor))
                 await self._run_sessions(supervisor, speed)
 
@@ -172,6 +177,7 @@ class _Agent:
             channel.local_host,
             host.name,
         )
+        self._backups.writers.limit_bytes = node.memory_bytes
         while True:
             current = self._build_worker_settings(channel.local_host)
             # A controller on this machine may be reached over loopback, unlike the other nodes.

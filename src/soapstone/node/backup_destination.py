@@ -40,8 +40,13 @@ def publish_backup(
     staging_directory: Path | None,
     write_directory: Callable[[Path, ProgressCallback], None],
     on_progress: ProgressCallback,
+    wait_for_controller: Callable[[], object] = lambda: None,
 ) -> None:
-    """Return once `request.url` holds a complete backup. Only a URL has a `staging_directory`."""
+    """Return once `request.url` holds a complete backup. Only a URL has a `staging_directory`.
+
+    No upload is atomic, and all attempts write the same parts. Their small files can differ, so
+    those follow `wait_for_controller`, which returns while this attempt is the requested one.
+    """
 
     def record_progress(byte_count: int) -> None:
         _check_destination(request.url)
@@ -60,6 +65,7 @@ def publish_backup(
         return
     if not _is_complete(request):
         write_directory(staging_directory, record_progress)
+        wait_for_controller()
         upload_unless_complete(staging_directory, request, record_progress)
 
 

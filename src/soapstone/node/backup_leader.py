@@ -99,7 +99,8 @@ def write_parts(
         followers=(),
         timeout_seconds=min(timeout_seconds, MAX_FOLLOWER_TIMEOUT_SECONDS),
     )
-    follower_task = FollowerTask(request, PartLayout(writer.max_file_elements, content_name))
+    layout = PartLayout(writer.max_file_elements, content_name)
+    follower_task = FollowerTask(request, layout, memory_bytes)
     with closing(queue):
         for follower in followers[: len(writer.files) - 1]:
             arguments = (follower, follower_task, task.secret, queue, on_progress)

@@ -23,6 +23,7 @@ class FollowerTask(msgspec.Struct, frozen=True):
 
     request: WriteBackup
     layout: PartLayout
+    memory_bytes: int = 0  # What the follower's process needs.
 
 
 class PartRequest(NamedTuple):

@@ -1,6 +1,5 @@
 """Writes the parts of a backup. A part is one file of weights, and its two files of moments."""
 
-import math
 import shutil
 import tempfile
 from pathlib import Path
@@ -15,12 +14,13 @@ from soapstone.graph.graph import Chunk
 from soapstone.models.build import build_graph
 from soapstone.models.export_layout import PART_DIRECTORIES
 from soapstone.models.registry import parse_architecture
-from soapstone.models.tensor_writer import TensorWriter
 from soapstone.models.weight_files import choose_backup_file_elements, list_weight_files
+from soapstone.node.backup_bands import Matrix, write_bands
 from soapstone.node.backup_destination import upload_unless_complete
 from soapstone.node.backup_messages import PartLayout
 from soapstone.node.backup_uploads import ProgressCallback
 from soapstone.optimizer.state import ChunkState
+from soapstone.planner.memory.backups import estimate_upload_bytes, estimate_writer_bytes
 from soapstone.protocol.checkpoint import ChunkShard
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
@@ -30,9 +30,6 @@ from soapstone.storage.client import StateReader
 from soapstone.storage.errors import StoreError
 
 ELEMENT_BYTES = len(ChunkState._fields) * np.float32().nbytes
-PROCESS_MEMORY_BYTES = 256 << 20
-# `TensorWriter` holds this many tensors or chunks with one thread.
-BUFFER_COUNT = 3
 
 
 class BackupTask(msgspec.Struct, frozen=True):
@@ -72,11 +69,8 @@ class PartWriter:
 
     def estimate_memory_bytes(self) -> int:
         """Return the memory of a process that writes any of the parts."""
-        tensors = (tensor for file in self.files for tensor in file.tensors)
-        assembled = (t for t in tensors if t.is_transposed or len(t.parameters) > 1)
-        counts = [math.prod(tensor.shape) for tensor in assembled]
-        counts += (chunk.region.element_count for chunk in self.graph.chunks)
-        return PROCESS_MEMORY_BYTES + BUFFER_COUNT * ELEMENT_BYTES * max(counts)
+        upload_bytes = estimate_upload_bytes(self._task.request.url)
+        return estimate_writer_bytes(self.job, self.graph) + upload_bytes
 
     def write_part(self, index: int, scratch_directory: Path, content_directory: Path) -> str:
         """Return the digest of the chunks of part `index`, once the destination has its files.
@@ -90,12 +84,10 @@ class PartWriter:
         element_count = sum(chunk.region.element_count for chunk in self.chunks[index])
         self._check_space(ELEMENT_BYTES * element_count + task.request.reserved_bytes)
 
-        def read_state(chunk: Chunk) -> ChunkState:
-            state = ChunkState(*np.empty((len(names), chunk.region.element_count), np.float32))
-            reader.read_states({chunk.number: state})
+        def read_state(chunk: Chunk, fields: Matrix) -> None:
+            reader.read_states({chunk.number: ChunkState(*fields)})
             self._on_progress(ELEMENT_BYTES * chunk.region.element_count)
             self._check_space(task.request.reserved_bytes // 2)  # Others may be staging too.
-            return state
 
         with (
             tempfile.TemporaryDirectory(dir=scratch_directory) as directory,
@@ -104,7 +96,7 @@ class PartWriter:
             paths = [directory / name for name in names]
             for path in paths:
                 path.parent.mkdir(parents=True, exist_ok=True)
-            TensorWriter(self.graph, read_state, "F32", 1).write_files(paths, file.tensors)
+            write_bands(self.graph, read_state, paths, file.tensors)
             if is_url(task.request.url):
                 upload_unless_complete(Path(directory), task.request, self._on_progress)
             else:

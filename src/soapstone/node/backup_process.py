@@ -5,6 +5,7 @@ The child ends at its next progress report once the agent has closed the socket 
 
 import os
 import threading
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -28,11 +29,17 @@ from soapstone.transport.child_process import connect_to_parent
 from soapstone.transport.connection import Connection
 
 
-def run_task(task: BackupTask, record_progress: ProgressCallback) -> None:
+def run_task(
+    task: BackupTask,
+    record_progress: ProgressCallback,
+    wait_for_controller: Callable[[], object] = lambda: None,
+) -> None:
     """Return once the backup of `task` is complete."""
     staging_directory = Path(task.staging_directory) if task.staging_directory else None
     write_directory = partial(_write_directory, task)
-    publish_backup(task.request, staging_directory, write_directory, record_progress)
+    publish_backup(
+        task.request, staging_directory, write_directory, record_progress, wait_for_controller
+    )
 
 
 def _write_directory(task: BackupTask, directory: Path, record_progress: ProgressCallback) -> None:
@@ -100,6 +107,9 @@ class _AgentLink:
     def record_progress(self, byte_count: int) -> None:
         self.call_agent(byte_count, bool)
 
+    def wait_for_controller(self) -> None:
+        self.call_agent(True, bool)
+
     def send_result(self, result: BackupReport | str) -> None:
         with self._lock, suppress(OSError):
             self._connection.send(result)
@@ -115,7 +125,7 @@ def _serve_agent(connection: Connection) -> None:
             _follow_leader(task, task.layout.content_name, link)
         else:
             if not task.request.is_check_only:
-                run_task(task, link.record_progress)
+                run_task(task, link.record_progress, link.wait_for_controller)
             result = inspect_destination(task.request, link.record_progress)
     except Exception as error:
         result = str(error) if isinstance(error, SoapstoneError) else repr(error)

@@ -8,8 +8,8 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import asdict, replace
 
-from soapstone.data.roots import is_url
 from soapstone.node.backup_destination import BackupReport
+from soapstone.node.backup_memory import BackupWriters
 from soapstone.node.backup_messages import FollowerTask
 from soapstone.node.backups import (
     POLL_SECONDS,
@@ -40,6 +40,7 @@ class BackupService:
     """Writes backups on daemon threads, and fails each that makes no progress for its timeout."""
 
     def __init__(self, store: ChunkStore, secret: str) -> None:
+        self.writers = BackupWriters()
         self._store = store
         self._secret = secret
         self._destinations = WeakValueDictionary[tuple[str, str], _Destination]()
@@ -63,12 +64,14 @@ class BackupService:
         If an earlier session has requested the same backup, `request` waits for it instead.
         """
         earlier = self._attempts.get(request.job_id)
-        if earlier and not (earlier.is_detached and earlier.running_url == request.url):
+        if earlier and (earlier.is_requested.is_set() or earlier.running_url != request.url):
             earlier.cancel()
             earlier = None
         attempt = _Attempt(request, self._get_destination(request), earlier)
         self._attempts[request.job_id] = attempt
-        start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
+        start_daemon(
+            "backup", lambda: attempt.write_backup(self._store, self._secret, self.writers)
+        )
         start_daemon("backup-timeout", lambda: reply(attempt.wait_for_answer()))
 
     def follow_backup(self, leader: Connection) -> None:
@@ -79,21 +82,19 @@ class BackupService:
             leader.send(f"it is writing {MAX_BACKUPS_PER_DESTINATION} other backups there")
             return
         try:
-            follow_leader(self._store, task, self._secret, leader)
+            follow_leader(self._store, task, self._secret, leader, self.writers)
         except (StoreError, OSError) as error:
             leader.send(str(error))
         finally:
             destination.slots.release()
 
     def detach_backups(self) -> None:
-        """Let the backups to paths outlast the session, and cancel those to URLs.
+        """Let the backups outlast the session. An upload completes only if it is requested again.
 
         Another node may get the same request meanwhile, and only a path is published atomically.
         """
         for attempt in self._attempts.values():
-            attempt.is_detached = True
-            if is_url(attempt.running_url or ""):
-                attempt.cancel()
+            attempt.is_requested.clear()
 
     def list_running_urls(self) -> tuple[str, ...]:
         """Return the URLs of the backups that this node is leading."""
@@ -115,7 +116,8 @@ class _Attempt:
         self, request: WriteBackup, destination: _Destination, earlier: "_Attempt | None"
     ) -> None:
         self.is_cancelled = threading.Event()
-        self.is_detached = False
+        self.is_requested: threading.Event = earlier.is_requested if earlier else threading.Event()
+        self.is_requested.set()
         self._earlier = earlier
         self._request = request
         self._destination = destination
@@ -135,7 +137,7 @@ class _Attempt:
         if (earlier := self._earlier) is not None:
             earlier.cancel()
 
-    def write_backup(self, store: ChunkStore, secret: str) -> None:
+    def write_backup(self, store: ChunkStore, secret: str, writers: BackupWriters) -> None:
         try:
             while self._earlier is not None and self._earlier.running_url is not None:
                 wait([self._earlier._result], POLL_SECONDS)
@@ -147,9 +149,11 @@ class _Attempt:
             self._has_slot = True
             try:
                 self._check_cancelled()
-                self._report = back_up_state(
-                    store, self._request, secret, self.is_cancelled, self._record_progress
-                )
+                with writers.track_writer(self._request.job_id, 0) as on_start:
+                    callbacks = self._record_progress, on_start, self.is_requested
+                    self._report = back_up_state(
+                        store, self._request, secret, self.is_cancelled, *callbacks
+                    )
             finally:
                 self._destination.slots.release()
         except Exception as error:

@@ -11,6 +11,7 @@ import xxhash
 from soapstone.data.retries import retry_transient_errors
 from soapstone.data.roots import is_s3_url
 from soapstone.models.export_layout import MANIFEST_NAME
+from soapstone.planner.memory.backups import UPLOAD_PART_BYTES
 from soapstone.storage.disk import BUFFER_BYTES
 
 _CHECKSUM_KEY = "soapstone-xxh3"
@@ -44,6 +45,7 @@ def _upload_file(path: Path, url: str, on_progress: ProgressCallback) -> None:
         with suppress(FileNotFoundError, PermissionError):  # A bucket may be write-only.
             if filesystem.metadata(target).get(_CHECKSUM_KEY) == hasher.hexdigest():
                 return
+        options["block_size"] = UPLOAD_PART_BYTES
         options["Metadata"] = {_CHECKSUM_KEY: hasher.hexdigest()}
     else:  # On S3, this would create a missing bucket.
         filesystem.makedirs(posixpath.dirname(target), exist_ok=True)

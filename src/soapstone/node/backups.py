@@ -19,6 +19,7 @@ from soapstone.data.roots import get_process_roots, is_url
 from soapstone.node import backup_cleanup, backup_process
 from soapstone.node.background_process import BackgroundProcess
 from soapstone.node.backup_destination import BackupReport
+from soapstone.node.backup_memory import BackupWriters
 from soapstone.node.backup_messages import FollowerTask, PartLayout, PartRequest
 from soapstone.node.backup_parts import BackupTask
 from soapstone.protocol.messages import WriteBackup
@@ -38,31 +39,38 @@ def back_up_state(
     secret: str,
     is_cancelled: threading.Event,
     on_progress: Callable[[], None] = lambda: None,
+    on_start: Callable[[int], None] = lambda process_id: None,
+    is_requested: threading.Event | None = None,
 ) -> BackupReport:
     """Complete the backup at `request.url`, and return what the destination then has.
 
-    A backup to a URL is staged on the node's disk.
+    A backup to a URL is staged on the node's disk, and completed only while it `is_requested`.
     """
 
     def check_cancelled() -> None:
         if is_cancelled.is_set():
             raise StoreError(f"the backup to {request.url} was cancelled")
 
-    def handle_report(_: int | PartRequest) -> bool:
+    def handle_report(report: int | PartRequest) -> bool:
+        while report is True and is_requested and not is_requested.wait(POLL_SECONDS):
+            check_cancelled()
         on_progress()
         return True
 
     is_recorded = not (is_url(request.url) or request.is_check_only)
     with _record_destination(store.disk, Path(request.url)) if is_recorded else nullcontext():
-        return _run_child(store, request, None, secret, check_cancelled, handle_report)
+        return _run_child(store, request, None, secret, check_cancelled, handle_report, on_start)
 
 
-def follow_leader(store: ChunkStore, task: FollowerTask, secret: str, leader: Connection) -> None:
+def follow_leader(
+    store: ChunkStore, task: FollowerTask, secret: str, leader: Connection, writers: BackupWriters
+) -> None:
     """Write the parts that `leader` assigns, until it has no more or closes the connection."""
     timeout_seconds = task.request.timeout_seconds
     progressed_at = time.monotonic()
 
     def check_progress() -> None:
+        writers.check_follower(task.request.job_id)
         if time.monotonic() - progressed_at > timeout_seconds:
             raise StoreError(f"no progress for {timeout_seconds:g} s; the destination may hang")
 
@@ -74,7 +82,8 @@ def follow_leader(store: ChunkStore, task: FollowerTask, secret: str, leader: Co
         return reply
 
     leader.socket.settimeout(timeout_seconds)
-    _run_child(store, task.request, task.layout, secret, check_progress, relay_report)
+    with writers.track_writer(task.request.job_id, task.memory_bytes) as on_start:
+        _run_child(store, task.request, task.layout, secret, check_progress, relay_report, on_start)
 
 
 def _run_child(
@@ -84,6 +93,7 @@ def _run_child(
     secret: str,
     check_cancelled: Callable[[], None],
     handle_report: Callable[[int | PartRequest], int | None],
+    on_start: Callable[[int], None],
 ) -> BackupReport:
     """Return the child's result. `handle_report` returns the reply to each of its other reports."""
     disk = store.disk
@@ -92,8 +102,13 @@ def _run_child(
         if is_url(request.url):
             staging_directory = str(stack.enter_context(disk.create_temporary_directory()) / "step")
         background = BackgroundProcess()
-        on_start = background.lower_priority if request.has_low_priority else None
-        child = stack.enter_context(connect_to_child(backup_process.__name__, on_start))
+
+        def prepare_child(process_id: int) -> None:
+            if request.has_low_priority:
+                background.lower_priority(process_id)
+            on_start(process_id)
+
+        child = stack.enter_context(connect_to_child(backup_process.__name__, prepare_child))
         settings = (secret, disk.timeout_seconds, get_process_roots(), store.identity.name)
         while True:
             has_report = wait([child.socket], POLL_SECONDS)
@@ -103,7 +118,7 @@ def _run_child(
                     disk.transferred_bytes += 1
                     handle_report(0)
                 continue
-            report = child.receive(int | str | PartRequest | BackupReport | None)
+            report = child.receive(bool | int | str | PartRequest | BackupReport | None)
             if report is None:  # The child has finished its imports, so this send cannot block.
                 child.send(BackupTask(request, staging_directory, *settings, layout))
                 continue

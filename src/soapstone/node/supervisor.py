@@ -204,6 +204,11 @@ class Supervisor:
             worker.record_message(message)
             worker.channel.send(message)
 
+    def get_start(self) -> messages.StartWorker | None:
+        """Return the start of the current worker, unless that is a standby."""
+        worker = self._worker
+        return worker.start if worker else None
+
     def get_progress(self) -> messages.WorkerProgress | None:
         """Return the current worker's last report."""
         if self._worker is None or self._worker.start is None:

@@ -2,7 +2,7 @@
 
 It runs one worker at a time and reaps it only on request. So the agent can signal the worker's id
 safely, and a worker's memory is free before the next one starts. It also forks the store's
-replayer, which thus shares the kernels' memory.
+replayers, which thus share the kernels' memory.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -23,10 +23,12 @@ from soapstone.node.processes import REPLAYER_PROCESS_NAME, fork_child
 from soapstone.node.speed_probe import ComputeSpeed, measure_quickly, measure_sustained
 from soapstone.node.stop_signals import STOP_SIGNALS
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.replay_check import serve_checks
 from soapstone.storage.replayer import serve_replays
 from soapstone.transport.connection import Connection
 
 _MAX_REPLY_BYTES = 1 << 16
+_SERVERS = {b"replay": serve_replays, b"check": serve_checks}
 
 
 @functools.cache
@@ -111,13 +113,20 @@ class Zygote:
             self._socket.send(b"reap")
         return int(await self._replies.get())
 
-    @contextmanager
-    def fork_replayer(self) -> Iterator[Connection]:
+    def fork_replayer(self) -> AbstractContextManager[Connection]:
         """Yield the connection to a process that runs `serve_replays`. Any thread may call this."""
+        return self._fork_server(b"replay")
+
+    def fork_checker(self) -> AbstractContextManager[Connection]:
+        """Like `fork_replayer`, for `serve_checks`."""
+        return self._fork_server(b"check")
+
+    @contextmanager
+    def _fork_server(self, request: bytes) -> Iterator[Connection]:
         parent_socket, child_socket = socket.socketpair()
         with parent_socket:
             with child_socket:
-                socket.send_fds(self._socket, [b"replay"], [child_socket.fileno()])
+                socket.send_fds(self._socket, [request], [child_socket.fileno()])
             yield Connection(parent_socket)
 
     def close(self) -> None:
@@ -158,10 +167,10 @@ def _run_zygote(agent_socket: socket.socket) -> None:
             send_reply(os.waitstatus_to_exitcode(os.waitpid(worker_id, 0)[1]))
         elif not descriptors:
             return
-        elif request == b"replay":
+        elif request in _SERVERS:
             # After a failed fork, the store finds the connection closed.
             with socket.socket(fileno=descriptors[0]) as store_socket, suppress(OSError):
-                run_replayer = functools.partial(_run_replayer, agent_socket, store_socket)
+                run_replayer = functools.partial(_run_replayer, agent_socket, store_socket, request)
                 replayer_ids.append(fork_child(run_replayer))
                 send_reply(replayer_ids)
             reap_replayers()
@@ -180,11 +189,13 @@ def _leave_zygote(zygote_socket: socket.socket) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
 
 
-def _run_replayer(zygote_socket: socket.socket, store_socket: socket.socket) -> None:
+def _run_replayer(
+    zygote_socket: socket.socket, store_socket: socket.socket, request: bytes
+) -> None:
     _leave_zygote(zygote_socket)
     with suppress(OSError):
         Path("/proc/self/comm").write_text(REPLAYER_PROCESS_NAME)
-    serve_replays(Connection(store_socket))
+    _SERVERS[request](Connection(store_socket))
 
 
 def _run_worker(zygote_socket: socket.socket, worker_socket: socket.socket) -> None:

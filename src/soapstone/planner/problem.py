@@ -20,6 +20,7 @@ from soapstone.planner.constraints import list_required_degrees
 from soapstone.planner.cost import durability, rates
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.structure import GraphStructure
+from soapstone.planner.memory.backups import estimate_upload_bytes, estimate_writer_bytes
 from soapstone.planner.memory.batches import estimate_phase_bytes, estimate_step_bytes
 from soapstone.planner.workload import check_sample_length
 from soapstone.program.arena_layout import (
@@ -29,11 +30,7 @@ from soapstone.program.arena_layout import (
 )
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
-from soapstone.spec.precision import Precision
 from soapstone.spec.step_sizes import apply_planned_size, find_largest_size
-
-_INT8_WORKER_BYTES = 16 << 20
-"""Workers of int8 jobs were measured to need this much more (journal/experts.md)."""
 
 _CACHED_SHARD_COUNT = 8192
 """Candidates have most shards in common. This many suffice for a large pipeline in slices."""
@@ -83,14 +80,14 @@ class Problem:
 
     @cached_property
     def worker_job_bytes(self) -> int:
-        """The memory that each worker needs for the job's data and tables, with any strategy."""
+        """The memory that each node needs for the job's data and backups, with any strategy."""
         datasets = filter(None, (self.job.data, self.job.validation))
         return (
             sum(map(estimate_reader_bytes, datasets))
             + sum(table.size_bytes for table in list_rotary_tables(self.graph.operators))
             + estimate_step_bytes(self.job, self.largest_step)
             + estimate_phase_bytes(self.job)
-            + _INT8_WORKER_BYTES * (self.job.precision == Precision.INT8)
+            + self._estimate_backup_bytes()
         )
 
     @cached_property
@@ -167,6 +164,11 @@ class Problem:
         """Each node's speed for this job, over that of `reference_node`."""
         seconds = [self.sample_work.get_seconds(n, self.job.precision) for n in self.hardware.nodes]
         return [seconds[self.reference_node] / value for value in seconds]
+
+    def _estimate_backup_bytes(self) -> int:
+        if (url := self.job.checkpoint.backup_url) is None:
+            return 0
+        return estimate_writer_bytes(self.job, self.graph) + estimate_upload_bytes(url)
 
     def _get_mean_bytes(self, get_encoding: Callable[[Parameter], Encoding]) -> float:
         sizes = (p.region.get_size_bytes(get_encoding(p)) for p in self.graph.parameters)

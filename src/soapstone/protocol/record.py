@@ -65,6 +65,8 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     log_bytes: int = 0
     # The node count up to which scaling is nearly linear.
     efficient_nodes: int | None = None
+    # The memory of a process that writes a backup to a path.
+    writer_bytes: int = 0
 
 
 StepRanges = tuple[tuple[int, int, int], ...]

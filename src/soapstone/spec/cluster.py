@@ -9,7 +9,12 @@ from soapstone.spec.precision import Precision
 
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
 DEFAULT_MEMORY_GB_S = 400.0
-DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
+DEFAULT_IDLE_MEMORY_BYTES = 160 * 10**6
+"""The zygote with all kernels, and the agent's own pages. Real nodes measure theirs."""
+
+COPIED_PAGE_BYTES = 24 << 20
+"""The zygote's pages that a fork copies when it changes the reference counts in them."""
+
 CATALOG_ENTRY_BYTES = 600
 """What a store holds in memory for each chunk of each stored step."""
 
@@ -26,7 +31,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     traffic to each other stays on one machine. `network_cpu_seconds_per_gb` is the CPU time that
     the node spends on each gigabyte that it sends, and on each that it receives. `round_trip_ms` is
     set once the node has measured its links. `idle_memory_bytes` is what it uses without a worker,
-    which is less where several nodes share a host's pages. `cross_rack_round_trip_ms` is set once
+    including the pages that a host's nodes share. `cross_rack_round_trip_ms` is set once
     it has measured against other racks, and `rack_uplink_gbit_s` if an uplink limited that rate.
     `bfloat16_speedup` and `int8_speedup` are the rates of those products over `gflops_per_core`.
     `speed_deviation` is the relative standard deviation of the node's speed in a step around

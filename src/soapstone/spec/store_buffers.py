@@ -16,6 +16,8 @@ READ_BUFFER_COUNT = 4
 SMALL_BUFFER_COUNT = 8
 
 _POOL_COUNT = 3
+_CONNECTION_BYTES = 32 << 10
+"""The stack of a connection's thread, and its ciphers."""
 
 
 def count_write_buffers(stream_count: int) -> int:
@@ -23,14 +25,15 @@ def count_write_buffers(stream_count: int) -> int:
     return 2 * stream_count + 1
 
 
-def estimate_buffer_bytes(stream_count: int, transfer_count: int) -> int:
-    """Return the most memory of a store's buffers, with `transfer_count` reads and writes."""
-    write_count = count_write_buffers(stream_count)
-    read_count = 2 * READ_BUFFER_COUNT
-    slow_count = max(0, transfer_count - min(write_count, READ_BUFFER_COUNT))
+def estimate_large_bytes(stream_count: int) -> int:
+    """Return the memory of all large buffers of a store, with their ciphertext."""
+    write_bytes = count_write_buffers(stream_count) * (LARGE_BUFFER_BYTES + CIPHERTEXT_BYTES)
+    return write_bytes + 2 * READ_BUFFER_COUNT * (LARGE_BUFFER_BYTES + SMALL_BUFFER_BYTES)
+
+
+def estimate_transfer_bytes(transfer_count: int) -> int:
+    """Return what `transfer_count` concurrent reads and writes can add to the large buffers."""
+    slow_count = max(0, transfer_count - count_write_buffers(1))
     small_count = min(slow_count, _POOL_COUNT * SMALL_BUFFER_COUNT)
-    return (
-        write_count * (LARGE_BUFFER_BYTES + CIPHERTEXT_BYTES)
-        + read_count * (LARGE_BUFFER_BYTES + SMALL_BUFFER_BYTES)
-        + 2 * (small_count * SMALL_BUFFER_BYTES + (slow_count - small_count) * MIN_BUFFER_BYTES)
-    )
+    buffer_bytes = small_count * SMALL_BUFFER_BYTES + (slow_count - small_count) * MIN_BUFFER_BYTES
+    return 2 * buffer_bytes + transfer_count * _CONNECTION_BYTES

@@ -142,7 +142,7 @@ def _write_snapshots(store: ChunkStore, job: JobFiles, retain: Retain) -> None:
     with ExitStack() as stack:
         child = None
         for logged in _select_fitting_chains(store, retain):
-            child = child or stack.enter_context(connect_to_replayer())
+            child = child or stack.enter_context(connect_to_replayer(store))
             with store.disk.track_call():
                 job.set_compacting(True)
             try:

@@ -41,7 +41,10 @@ class ChainChecker:
             self._progress_count += 1
             send_keepalive()
 
-        with self._hold_lock(send_keepalive), connect_to_replayer(report_progress) as child:
+        with (
+            self._hold_lock(send_keepalive),
+            connect_to_replayer(self._store, report_progress) as child,
+        ):
             for number in request.numbers:
                 if chain := self._store.find_chain(request.job_id, request.key, number):
                     check_chain(self._store, child, chain, report_progress)
@@ -63,9 +66,11 @@ class ChainChecker:
 
 
 @contextmanager
-def connect_to_replayer(on_wait: Callable[[], None] = lambda: None) -> Iterator[Connection]:
+def connect_to_replayer(
+    store: ChunkStore, on_wait: Callable[[], None] = lambda: None
+) -> Iterator[Connection]:
     """Start a child process that replays chains, and call `on_wait` until it has its kernel."""
-    with connect_to_child(__name__) as child:
+    with store.start_checker() if store.start_checker else connect_to_child(__name__) as child:
         receive_reply(child, MAX_START_SECONDS, on_wait)
         yield child
 
@@ -118,10 +123,11 @@ def _serve_store(connection: Connection) -> None:
             connection.send([format_digest(hash_chunk(number, step, state)) for step in steps])
             if returns_state:
                 connection.send_buffers([values.data.cast("B")])
+            del values, state, replayed, steps  # Else the next chain's state would be a second one.
 
 
-def _run_child(connection: Connection) -> None:
-    """The first message says that the child is ready."""
+def serve_checks(connection: Connection) -> None:
+    """Answer `replay_in_child`. The first message says that the child is ready."""
     load_replay_kernel()
     with suppress(OSError):
         connection.send([])
@@ -129,4 +135,4 @@ def _run_child(connection: Connection) -> None:
 
 
 if __name__ == "__main__":
-    _run_child(connect_to_parent())
+    serve_checks(connect_to_parent())

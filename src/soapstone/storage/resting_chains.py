@@ -46,7 +46,7 @@ class RestingChains:
                     if is_cancelled.is_set():
                         return
                     if state not in self._replayed and (chain := self._store.find_chain(*state)):
-                        child = child or stack.enter_context(connect_to_replayer())
+                        child = child or stack.enter_context(connect_to_replayer(self._store))
                         check_chain(self._store, child, chain)
                         self._replayed.update((state[0], c.segment_id.key, state[2]) for c in chain)
         except (StoreError, OSError) as error:

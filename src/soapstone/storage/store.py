@@ -8,7 +8,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from soapstone.storage.node_directory import NodeDirectory
 from soapstone.storage.record_file import RecordFile
 from soapstone.storage.segment import SegmentWriter
+from soapstone.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +54,8 @@ class ChunkStore(Catalog):
     The `apply_` methods and `delete_job` must not overlap each other. All other methods
     may be called from any thread. Files that are not deleted within a method's `timeout_seconds`
     are left to `deletions`. `set_aside_paths` has some of the files of other histories.
-    `stream_count` is the most commit streams of the node's worker.
+    `stream_count` is the most commit streams of the node's worker. `start_checker` forks the
+    processes of `replay_check.py`, which otherwise load an interpreter and Numba of their own.
     """
 
     def __init__(
@@ -85,6 +87,7 @@ class ChunkStore(Catalog):
         self.directory.submit_change(self.disk, self.disk.delete_abandoned_files)
         self.reader = ChunkReader(self, self.disk, self.directory, on_loss)
         self._write_buffers = BufferPool(count_write_buffers(stream_count))
+        self.start_checker: Callable[[], AbstractContextManager[Connection]] | None = None
         self.deletions = Deletions(self.disk)
         self.set_aside_paths: tuple[str, ...] = ()
 

@@ -24,7 +24,7 @@ from soapstone.controller.backups.backup_visibility import (
 from soapstone.controller.backups.followers import can_read, select_followers
 from soapstone.controller.backups.written_backups import record_backups
 from soapstone.controller.job_context import JobContext
-from soapstone.controller.nodes.membership import Member, abbreviate_list
+from soapstone.controller.nodes.membership import BackupLeader, Member, abbreviate_list
 from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.controller.records.digests import CommittedDigests
 from soapstone.controller.replication.placement import COPY_COUNT
@@ -32,11 +32,14 @@ from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Availability, Survey
 from soapstone.data.roots import is_url
+from soapstone.planner.memory.backups import PROCESS_BYTES, estimate_upload_bytes
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyFinished, WriteBackup
 from soapstone.protocol.record import FINAL_STATES, Pin
+from soapstone.spec.commit_streams import count_max_streams
 from soapstone.spec.job import Job
+from soapstone.spec.store_buffers import estimate_large_bytes
 
 logger = logging.getLogger(__name__)
 
@@ -73,9 +76,14 @@ class Backups:
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
         self._retry_at = 0.0
+        self._leader = BackupLeader(lambda: bool(list_backup_pins(context.writer.desired.pins)))
 
     def advance(self, job: Job, survey: Survey) -> None:
         """Start the oldest pending backup whose step is available, unless one is being written."""
+        self._advance_backups(job, survey)
+        self._reserve_memory(get_backup_root(job))
+
+    def _advance_backups(self, job: Job, survey: Survey) -> None:
         context = self._context
         url = get_backup_root(job)
         if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
@@ -144,6 +152,35 @@ class Backups:
         """Let another node write the backup of node `name`, whose session has ended."""
         if self._active is not None and self._active[1].target == name and self._result is None:
             self._active = None
+
+    def _reserve_memory(self, url: str | None) -> None:
+        """Have other jobs' plans count the writer on the leader of the next or active attempt."""
+        membership = self._context.membership
+        leader = self._leader
+        if url is None or not leader.is_needed():
+            leader.name = ""
+            return
+        if self._active is not None:
+            leader.name = self._active[1].target
+        elif leader.name not in membership.members:
+            leader.name = next((member.node.name for member in self._list_writers(url)), "")
+        leader.memory_bytes = self._estimate_memory_bytes(url)
+        membership.backup_leaders[self._context.job_id] = leader
+
+    def _estimate_memory_bytes(self, url: str) -> int:
+        """Return the memory of a writer. An earlier release's sizing has no `writer_bytes`."""
+        sizing = self._context.writer.desired.sizing
+        return max(PROCESS_BYTES, sizing.writer_bytes if sizing else 0) + estimate_upload_bytes(url)
+
+    def _lacks_memory(self, member: Member, url: str) -> bool:
+        """Return whether another job's worker leaves too little of `member` for a writer."""
+        worker = member.heartbeat.worker
+        if worker is None or worker.job_id == self._context.job_id:
+            return False
+        # The store's buffers are planned, but take memory only while they are used.
+        buffer_bytes = estimate_large_bytes(count_max_streams(member.node.cores))
+        used_bytes = member.heartbeat.memory_bytes + buffer_bytes
+        return used_bytes + self._estimate_memory_bytes(url) > member.node.memory_bytes
 
     def _apply_result(self) -> None:
         """Release the pin of a backup that has been written, and that other hosts have too."""
@@ -282,9 +319,9 @@ class Backups:
         step_bytes = context.membership.sum_step_bytes()
         self._is_check_only = bool(checking_hosts)
         if checking_hosts:
-            members = self._list_writers(checking_hosts)
+            members = self._list_writers(url, checking_hosts)
         else:
-            members = self._list_writers(visibility.list_remaining_hosts(context.membership))
+            members = self._list_writers(url, visibility.list_remaining_hosts(context.membership))
             visibility.failed_hosts.clear()
         if is_url(url) and record.sizing is not None:
             state_bytes = record.sizing.state_bytes  # It may have to stage a part that large.
@@ -350,10 +387,11 @@ class Backups:
     def _build_step_url(self, backup_url: str, step: int) -> str:
         return f"{backup_url}/{self._context.job_id}/step-{step}"
 
-    def _list_writers(self, hosts: Set[str] = frozenset()) -> list[Member]:
-        """Return the nodes to try, idle ones first, and only those of `hosts` if there are any.
+    def _list_writers(self, url: str, hosts: Set[str] = frozenset()) -> list[Member]:
+        """Return the nodes to try, and only those of `hosts` if there are any.
 
-        A backup to a path needs no local disk.
+        Those with memory for a writer come first, idle ones before others. A backup to a path needs
+        no local disk.
         """
         membership = self._context.membership
         connected = [m for m in membership.members.values() if not hosts or m.node.host in hosts]
@@ -361,6 +399,7 @@ class Backups:
         healthy = [m for m in trusted if membership.get_problem(m.node.name) is None]
         members = healthy or trusted or connected
         members.sort(key=lambda m: (m.heartbeat.worker is not None, m.node.name))
+        members.sort(key=lambda m: m.node.name != self._leader.name and self._lacks_memory(m, url))
         return sorted(members, key=lambda m: m.node.host in self._unshared_hosts)
 
     def _record_failure(self, error: str) -> None:

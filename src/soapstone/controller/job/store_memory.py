@@ -1,4 +1,4 @@
-"""The memory of stored steps that neither a node's profile nor a job's plan includes."""
+"""The memory of stored steps and backups that is in neither a node's profile nor a plan."""
 
 from msgspec.structs import replace
 
@@ -8,7 +8,10 @@ from soapstone.spec.cluster import CATALOG_ENTRY_BYTES, Cluster
 
 
 def estimate_unplanned_bytes(context: JobContext, name: str) -> int:
-    """Return what the store of node `name` holds for other jobs, and for the job's other pins."""
+    """Return what node `name` holds for other jobs, and for the job's other pins.
+
+    The writer of another job's pending backup counts too, if the node is to lead that.
+    """
     if (member := context.membership.members.get(name)) is None:
         return 0
     record = context.writer.desired
@@ -17,7 +20,12 @@ def estimate_unplanned_bytes(context: JobContext, name: str) -> int:
     planned_steps = {record.step, *(pin.stored.step for pin in planned_pins)}
     planned_count = member.entry_counts.get(context.job_id, 0) * len(planned_steps) // len(steps)
     count = sum(member.entry_counts.values()) - planned_count - member.heartbeat.initial_entry_count
-    return max(0, count) * CATALOG_ENTRY_BYTES
+    writer_bytes = sum(
+        leader.memory_bytes
+        for job_id, leader in context.membership.backup_leaders.items()
+        if leader.name == name and job_id != context.job_id and leader.is_needed()
+    )
+    return max(0, count) * CATALOG_ENTRY_BYTES + writer_bytes
 
 
 def add_store_memory(context: JobContext, cluster: Cluster) -> Cluster:

@@ -3,9 +3,10 @@
 import errno
 import os
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -35,6 +36,15 @@ def abbreviate_list(items: list[str]) -> str:
     text = ", ".join(items[:MAX_NAMED_NODES])
     surplus_count = len(items) - MAX_NAMED_NODES
     return f"{text} and {surplus_count} more" if surplus_count > 0 else text
+
+
+@dataclass
+class BackupLeader:
+    """The node that leads a job's pending backups, whose writer other jobs' plans count."""
+
+    is_needed: Callable[[], bool]
+    name: str = ""
+    memory_bytes: int = 0
 
 
 @dataclass
@@ -139,6 +149,7 @@ class Membership:
         self.silence_counts: dict[str, Counter[str]] = {}
         # By running job and by holder, the disk space of one step.
         self.step_bytes: dict[str, dict[str, int]] = {}
+        self.backup_leaders = WeakValueDictionary[str, BackupLeader]()  # By job.
         # The nodes whose replicas the metadata log needs.
         self.needed_witnesses: frozenset[str] = frozenset()
         # The nodes with a witness session, which a starting node opens seconds before it joins.

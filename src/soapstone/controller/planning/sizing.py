@@ -14,6 +14,7 @@ from soapstone.planner.cost.durability import (
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.fit_check import FitCheck
+from soapstone.planner.memory.backups import estimate_writer_bytes
 from soapstone.planner.node_sets import try_node_sets
 from soapstone.planner.planning import assemble_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
@@ -44,7 +45,8 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     planning = specification.planning
     nodes = list_node_orders(cluster.nodes)[0]
     cluster = cluster.select_nodes(nodes)
-    work = measure_model_work(job, build_graph(job))
+    graph = build_graph(job)
+    work = measure_model_work(job, graph)
     if planning.plan is None:
         min_nodes, efficient_nodes, max_nodes, node_seconds = _find_node_range(
             job, cluster, planning.strategy
@@ -70,6 +72,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         step_node_seconds=node_seconds,
         log_bytes=get_log_bytes_per_element(interval) * work.parameter_count,
         efficient_nodes=efficient_nodes,
+        writer_bytes=estimate_writer_bytes(job, graph),
     )
 
 

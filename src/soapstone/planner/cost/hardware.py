@@ -9,11 +9,21 @@ from typing import Literal, NamedTuple
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.planner.cost.rates import MESSAGE_BYTES, MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
 from soapstone.planner.cost.structure import number_values
-from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
+from soapstone.spec.cluster import (
+    COPIED_PAGE_BYTES,
+    DEFAULT_NETWORK_CPU_SECONDS_PER_GB,
+    Cluster,
+    Node,
+)
+from soapstone.spec.commit_streams import count_max_streams
 from soapstone.spec.precision import Precision
+from soapstone.spec.store_buffers import estimate_large_bytes
 
-WORKER_BYTES = 175 * 10**6
-"""An upper bound on a worker's memory without its arena, kernel scratch and programs."""
+_WORKER_HEAP_BYTES = 24 << 20
+"""A worker's threads, schedule caches and ciphertext, and its arenas' rounding to huge pages."""
+
+_AGENT_HEAP_BYTES = 8 << 20
+"""What an agent's heap and copied pages gain once it runs jobs."""
 
 _get_rates = attrgetter(
     "cores",
@@ -130,7 +140,11 @@ class Hardware:
     def get_fixed_bytes(self, node: int) -> int:
         """Return the memory that `node` needs besides its arena."""
         spec = self.nodes[node]
-        return spec.idle_memory_bytes + WORKER_BYTES + spec.cores * SCRATCH_BYTES_PER_THREAD
+        worker_bytes = (
+            COPIED_PAGE_BYTES + _WORKER_HEAP_BYTES + spec.cores * SCRATCH_BYTES_PER_THREAD
+        )
+        store_bytes = _AGENT_HEAP_BYTES + estimate_large_bytes(count_max_streams(spec.cores))
+        return spec.idle_memory_bytes + worker_bytes + store_bytes
 
     def get_arena_limit(self, node: int) -> int:
         """Return the size of the largest arena that `node` can allocate."""

@@ -18,30 +18,21 @@ from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_u
 from soapstone.spec.checkpoint_steps import count_possible_checkpoints
 from soapstone.spec.cluster import CATALOG_ENTRY_BYTES
 from soapstone.spec.commit_streams import count_commit_streams
+from soapstone.spec.store_buffers import estimate_transfer_bytes
 
 _INSTRUCTION_BYTES = 300
 _PASS_BYTES = 2000
 
-_PEER_BYTES = 64 << 10
-"""A peer's four connections. Half of it fell short on 480 nodes (journal/large-clusters.md)."""
+_PEER_BYTES = 32 << 10
+"""A peer's four connections with their ciphers, which take 25 KiB."""
 
 _OWNED_CHUNK_BYTES = 4096
 
 _REPLAYER_BYTES = 15 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
 
-_CIPHERTEXT_BYTES = 3 << 20
-"""A commit stream's ciphertext buffers: in the worker, and in the store for it and a partner."""
-
-_STREAM_BYTES = 14 << 20
-"""A further commit stream's buffers in the worker, and in the store for it and for a partner."""
-
-_MAX_RECOVERY_BYTES = 256 << 20
-_RECOVERY_FRACTION = 0.02
-"""What a recovery adds to a node's memory: the store's buffers, and the heap of a kept worker.
-
-It is less than `RESERVED_FRACTION`, so it costs no slot (journal/memory.md).
-"""
+_STREAM_BYTES = 4 << 20
+"""A further commit stream's buffers in the worker."""
 
 _PROTECTED_FRACTIONS = (1 / 6, 0.0)
 """Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
@@ -66,7 +57,8 @@ class MemoryBudget:
             for replica in stage.replicas:
                 for node, template in zip(replica, lowerings[0].templates[index], strict=True):
                     self._templates[node][index] = template
-        program_bytes = _estimate_program_bytes(lowerings) + len(nodes) * _PEER_BYTES
+        # A kept worker builds its next program before the collector frees the last one.
+        program_bytes = 2 * (_estimate_program_bytes(lowerings) + len(nodes) * _PEER_BYTES)
         program_bytes += problem.worker_job_bytes
         program_bytes += _estimate_commit_bytes(problem)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
@@ -126,19 +118,18 @@ class MemoryBudget:
         return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)
 
     def measure_nodes(self, task_bytes: NDArray[np.int64], owners: Sequence[int]) -> list[int]:
-        """Return each node's memory, with exactly its worker's arena, and through a recovery."""
+        """Return each node's memory, with exactly its worker's arena."""
         graph = self._problem.graph
         owned = defaultdict[int, list[Chunk]](list)
         for chunk, owner in zip(graph.chunks, owners, strict=True):
             owned[owner].append(chunk)
         max_chunk_count = max(map(len, owned.values()))
-        sizes = [
+        return [
             self._measure_worker(templates.values(), int(task_bytes[node]), owned[node])
             + self._fixed_bytes[node]
             + self._estimate_chunk_bytes(len(owned[node]), max_chunk_count)
             for node, templates in enumerate(self._templates)
         ]
-        return [size + min(_MAX_RECOVERY_BYTES, int(_RECOVERY_FRACTION * size)) for size in sizes]
 
     def _estimate_chunk_bytes(self, owned_count: int, partner_count: int) -> int:
         """Return the worker's objects for owned chunks, and the store's for a partner's too."""
@@ -149,13 +140,17 @@ class MemoryBudget:
 
 
 def _estimate_commit_bytes(problem: Problem) -> int:
-    """Return the memory of a node's replayers, and of its commit streams after the first."""
-    core_count = max(node.cores for node in problem.hardware.nodes)
+    """Return the memory of a node's replayers, its commit streams and its store's transfers.
+
+    Every node may write to one store. One more replayer checks stored chains, also of other jobs.
+    """
+    hardware = problem.hardware
+    core_count = max(node.cores for node in hardware.nodes)
     stream_count = count_commit_streams(core_count, problem.graph.parameter_count)
     replayer_bytes = _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
-    replayer_count = stream_count if problem.snapshot_interval > 1 else 0
-    buffer_bytes = stream_count * _CIPHERTEXT_BYTES + (stream_count - 1) * _STREAM_BYTES
-    return replayer_count * replayer_bytes + buffer_bytes
+    replayer_count = 1 + (stream_count if problem.snapshot_interval > 1 else 0)
+    transfer_bytes = estimate_transfer_bytes(len(hardware) * stream_count)
+    return replayer_count * replayer_bytes + (stream_count - 1) * _STREAM_BYTES + transfer_bytes
 
 
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
