@@ -7,7 +7,7 @@
 **Cause.** The stores' ports grow upward from 7482, and etcd's lay above it. The nodes of such a server are `NAME-0` and `NAME-1`, and commands took only nodes' names.
 
 **Fix.** The stores begin at 7485, above all fixed ports. `drain`, `undrain` and `remove-node` take a server's name for its nodes. They do so only if those nodes share a host,
-so `drain gpu` never drains the separate servers `gpu-0` and `gpu-1`.
+so `drain gpu` never drains the separate servers `gpu-0` and `gpu-1`. The first version missed the path by which a `drain` ends the wait for absent witnesses.
 
 **Cost.** Units that `init` writes from now on need port 7485 and above open. Installed units keep 7482, and can be mixed with new ones.
 

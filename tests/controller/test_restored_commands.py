@@ -26,7 +26,7 @@ from tests.support.commands import wait_until
 from tests.support.jobs import build_job_with_tokenizer
 from tests.support.stores import build_retain
 from tests.support.threaded_controller import ThreadedController
-from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster
+from tests.support.witnessed_cluster import WAITING_JOB, WitnessedCluster, WitnessNode
 
 
 @pytest.fixture
@@ -302,6 +302,25 @@ def test_a_drain_of_the_absent_witnesses_ends_the_wait(cluster):
     cluster.client.set_draining(["node0", "node1"], True)
     cluster.client.cancel_job(job_id)
     cluster.client.delete_job(job_id)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_drain_of_an_absent_server_by_its_name_ends_the_wait(tmp_path, is_restarted):
+    cluster = WitnessedCluster(tmp_path, node_count=1)
+    cluster.nodes["server-0"] = WitnessNode("server-0")
+    with cluster:
+        job_id = cluster.client.submit_job(WAITING_JOB)
+        wait_until(lambda: len(cluster.client.list_nodes()) == 2)
+        maintenance = cluster.controller.controller.active.maintenance
+        cluster.controller.run_in_loop(maintenance.store_changed_nodes()).result()
+        cluster.disconnect_nodes(["server-0"])
+        if is_restarted:
+            cluster.stop_controller()
+            cluster.start_controller(["node0"])
+        cluster.wait_for_problem("server-0")
+        cluster.client.set_draining(["server"], True)
+        assert list(cluster.client.list_drains()) == ["server-0"]
+        assert cluster.client.cancel_job(job_id).state == "cancelled"
 
 
 def test_a_quarantined_host_is_expected_to_store_a_command(tmp_path):

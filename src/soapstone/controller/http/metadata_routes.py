@@ -18,6 +18,7 @@ from soapstone.controller.metadata.values import decode_stored
 from soapstone.controller.options import ETCD_CHECK_SECONDS
 from soapstone.controller.term.election import Controller
 from soapstone.protocol import api
+from soapstone.protocol.node_names import expand_server_names
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError
@@ -52,8 +53,17 @@ async def check_availability(controller: Controller, request: web.Request, path:
     if path == "/drains":
         await _authorize_request(controller, request)
         if (change := await read_body(request, api.DrainChange)).is_draining:
-            controller.give_up_nodes(change.names)
+            controller.give_up_nodes(expand_server_names(change.names, _get_hosts(controller)))
     raise MetadataUnavailableError(problem)
+
+
+def _get_hosts(controller: Controller) -> dict[str, str]:
+    """Return the host of each node that the controller knows of, also before it is active."""
+    witnesses = controller.log.status.witnesses if controller.log else ()
+    hosts = {item.name: item.host for item in witnesses}
+    hosts |= {name: hello.host for name, hello in controller.sessions.hellos.items()}
+    known = controller.active.coordinator.membership.known if controller.active else {}
+    return hosts | {name: node.host for name, node in known.items()}
 
 
 async def list_waiting_nodes(controller: Controller, request: web.Request) -> list[api.NodeStatus]:
