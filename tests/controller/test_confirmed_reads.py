@@ -120,6 +120,7 @@ def test_a_token_that_is_revoked_before_the_body_arrives_does_nothing(controller
 def test_a_token_that_is_revoked_during_admission_updates_nothing(controller, monkeypatch):
     async def revoke_token(active, *_):
         accounts.set_token_hash(active.coordinator, "admin", "0" * 64)
+        return routes.Admission()
 
     job_id = controller.client.submit_job(build_job(name="old"))
     token = controller.client.add_user("admin", Limits(is_operator=True))

@@ -1,5 +1,6 @@
 """A new term reads the list of token files of a job without workers only when it is needed."""
 
+import math
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -9,8 +10,11 @@ from msgspec.structs import replace
 from soapstone.controller.job.run import Run
 from soapstone.controller.metadata import file_lists
 from soapstone.controller.metadata.store import Transaction
+from soapstone.controller.services import corpus_hashes
+from soapstone.controller.term.active import ActiveController
 from soapstone.protocol import specification_blobs
-from soapstone.spec.job import Resources
+from soapstone.protocol.api import Specification
+from soapstone.spec.job import BlockChecksums, Resources
 from tests.support.metadata_writes import build_sweep_job
 from tests.support.recording_store import RecordingStore
 from tests.support.simulation import schedules
@@ -47,12 +51,43 @@ def test_a_restarted_controller_serves_before_it_has_read_the_lists_of_waiting_j
         assert len(list_read_file_lists(store)) == 1
 
 
-def test_a_submission_finds_the_hashes_of_a_job_whose_list_was_unread(tmp_path, job_ids):
+def build_large_corpus_job(corpus, patterns_hash, is_hashed=True):
+    job = build_current_job(corpus)
+    hashes = {"content_hash": "1" * 32, "blocks": BlockChecksums(2**30, bytes(4))}
+    files = tuple(
+        replace(
+            item,
+            file=replace(item.file, size_bytes=2**30, version="1", **(hashes if is_hashed else {})),
+        )
+        for item in job.data.files
+    )
+    return replace(job, data=replace(job.data, files=files, patterns_hash=patterns_hash))
+
+
+@pytest.mark.parametrize(("patterns_hash", "read_count"), [("a", 1), ("other", 3)])
+def test_a_submission_reads_lists_until_it_has_found_its_hashes(
+    tmp_path, patterns_hash, read_count
+):
+    with ThreadedController(tmp_path) as controller:
+        for name in "abc":
+            controller.client.submit_job(build_large_corpus_job(name, name))
     store = RecordingStore(tmp_path / "metadata.sqlite")
     with ThreadedController(tmp_path, store) as controller:
-        lookup = controller.controller.active.corpus_hashes.find_hashes(build_current_job("c"))
-        assert len(controller.run_in_loop(lookup).result()) == 1000
-        assert len(list_read_file_lists(store)) == 3
+        job = build_large_corpus_job("a", patterns_hash, is_hashed=False)
+        files = controller.client.check_job(Specification(job))
+        assert files == build_large_corpus_job("a", "a").data.list_input_files()
+        assert len(list_read_file_lists(store)) == read_count
+
+
+def test_a_submission_waits_for_lists_no_longer_than_its_hashing_takes(
+    tmp_path, job_ids, monkeypatch
+):
+    monkeypatch.setattr(ActiveController, "request_file_list", lambda *_: None)
+    monkeypatch.setattr(corpus_hashes, "HASH_BYTES_PER_SECOND", math.inf)
+    monkeypatch.setattr(corpus_hashes, "MIN_SEARCH_SECONDS", 0.01)
+    with ThreadedController(tmp_path) as controller:
+        job = build_large_corpus_job("d", "d", is_hashed=False)
+        assert controller.client.check_job(Specification(job)) == []
 
 
 def test_a_lost_list_fails_only_its_job_once_it_is_needed(tmp_path, job_ids):

@@ -73,13 +73,15 @@ class ResumableCalls(Generic[T]):
 
 
 async def compute_for_job(job: Job, function: Callable[..., T], *arguments: object) -> T:
-    """Return `function(*arguments)`, whose CPU time is in proportion to the files of `job`.
-
-    Large jobs share one thread: more threads would only take the GIL from the event loop.
-    """
+    """Return `function(*arguments)`, whose CPU time is in proportion to the files of `job`."""
     file_count = len(job.data.files) + (len(job.validation.files) if job.validation else 0)
     if file_count <= MAX_INLINE_FILE_COUNT:
         return function(*arguments)
+    return await compute_in_thread(function, *arguments)
+
+
+async def compute_in_thread(function: Callable[..., T], *arguments: object) -> T:
+    """Return `function(*arguments)`. More than one thread would only take the GIL from the loop."""
     loop = asyncio.get_running_loop()
     return await loop.run_in_executor(_large_job_executor, function, *arguments)
 

@@ -1,5 +1,7 @@
 """Tell a repeated submission from another job with the same idempotency key."""
 
+from collections.abc import Iterator
+
 import msgspec
 from msgspec.structs import replace
 
@@ -48,7 +50,7 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
     has_same_origin = is_successor or submission.origin == record.origin
     if fingerprint != compute_job_fingerprint(job) or not has_same_origin:
         difference = "another model, data, starting point or training settings"
-    elif record.submission_hash not in (None, *_list_hashes(submission, job)):
+    elif record.submission_hash and record.submission_hash not in _iterate_hashes(submission, job):
         difference = (
             "other files or skip_steps, or another tokenizer, name, [resources], [checkpoint] or "
             "[plan]"
@@ -61,14 +63,12 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
     )
 
 
-def _list_hashes(submission: Submission, job: Job) -> list[str]:
-    """Return the hashes that `submission` has if it created the stored `job`.
+def _iterate_hashes(submission: Submission, job: Job) -> Iterator[str]:
+    """Yield the hashes that `submission` has if it created the stored `job`.
 
     Earlier releases left `plan` out, so it must be the job's, or the default before an update.
     """
     has_same_plan = submission.specification.job.plan in (job.plan, PlanConstraints())
-    return [
-        hash_submission(submission, stored, includes_plan)
-        for stored in (None, job)
-        for includes_plan in {True, not has_same_plan}
-    ]
+    for includes_plan in (True, False) if has_same_plan else (True,):
+        for stored in (None, job):
+            yield hash_submission(submission, stored, includes_plan)

@@ -3,7 +3,6 @@
 A command changes the desired record. It has taken effect once the returned writer confirms it.
 """
 
-import msgspec
 from msgspec.structs import replace
 
 from soapstone.controller.backups.backup_schedule import (
@@ -11,7 +10,14 @@ from soapstone.controller.backups.backup_schedule import (
     pin_for_backup,
     record_missing_backup,
 )
-from soapstone.controller.commands.idempotency import check_repetition, hash_submission
+from soapstone.controller.commands.encoded_jobs import (
+    NOT_ENCODED,
+    EncodedJob,
+    UpdatedJob,
+    encode_submission,
+    encode_update,
+)
+from soapstone.controller.commands.idempotency import check_repetition
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.coordination.origins import needs_origin
 from soapstone.controller.job import updates
@@ -34,16 +40,11 @@ from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
-from soapstone.protocol.specification_blobs import compress_specification
 from soapstone.protocol.storage_notes import describe_doubt
-from soapstone.protocol.versions import VERSIONS
-from soapstone.spec.attachments import check_attachments
 from soapstone.spec.checkpoint_steps import get_kept_interval
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.input_files import find_edited_file
 from soapstone.spec.job import Ancestor, Job
-from soapstone.spec.job_checks import MAX_NAME_LENGTH, check_job_values
+from soapstone.spec.job_checks import MAX_NAME_LENGTH
 from soapstone.spec.job_file import check_checkpoint_keys
 
 
@@ -74,8 +75,12 @@ def submit_job(
     submission: api.Submission,
     user: str = OPERATOR,
     sizing: Sizing | None = None,
+    encoded: EncodedJob = NOT_ENCODED,
 ) -> JobMachine:
-    """Create the job of `submission`, unless `user` has used its idempotency key before."""
+    """Create the job of `submission`, unless `user` has used its idempotency key before.
+
+    `encoded` has what the caller has computed from `submission`.
+    """
     registry = coordinator.queue.registry
     base_id = derive_job_id(submission.idempotency_key, registry.get_owner(user))
     if (job_id := coordinator.succession.find_newest_id(base_id)) is None:
@@ -84,7 +89,7 @@ def submit_job(
     if job_id in coordinator.deleted:
         raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
     if job_id not in coordinator.jobs:
-        check_specification(submission.specification)
+        blob, submission_hash = encoded if encoded.blob else encode_submission(submission)
         check_checkpoint_keys(f"job {job.name!r}", job.checkpoint)
         check_limits(coordinator, job_id, job, user, sizing)
         ancestors = _check_ancestors(coordinator, job, submission.origin)
@@ -93,7 +98,6 @@ def submit_job(
             origin_digest = _pin_origin(coordinator, job_id, job, submission.origin)
         elif job.start_step > 0 and job.initial_state is None:
             raise InputError(f"start_step is {job.start_step}, but there is no state to start from")
-        blob = compress_specification(submission.specification)
         record = JobRecord(
             job_id=job_id,
             name=job.name,
@@ -107,13 +111,14 @@ def submit_job(
             origin=submission.origin,
             origin_digest=origin_digest,
             ancestors=ancestors,
-            submission_hash=hash_submission(submission),
+            submission_hash=submission_hash,
             reason="waiting for nodes",
         )
         coordinator.table.add_job(record, {record.specification_id: blob}, is_new=True)
     else:
         machine = coordinator.jobs[job_id]
-        check_repetition(submission, machine.record, machine.job)
+        if not encoded.submission_hash or encoded.submission_hash != machine.record.submission_hash:
+            check_repetition(submission, machine.record, machine.job)
         if submission.origin == machine.record.origin is not None and not machine.record.latest:
             # The first controller may have written the job, and failed before the pin.
             _pin_origin(coordinator, job_id, machine.job, machine.record.origin)
@@ -171,24 +176,25 @@ def count_irregular_steps(
     return replace(specification, job=replace(specification.job, irregular_kept_count=count))
 
 
+def describe_updated_job(machine: JobMachine) -> UpdatedJob:
+    """Return what `encode_update` needs to know about the job."""
+    record = machine.record
+    return UpdatedJob(record.job_id, machine.job, machine.job_hash if record.latest else None)
+
+
 def update_job(
-    machine: JobMachine, specification: api.Specification, sizing: Sizing | None = None
+    machine: JobMachine,
+    specification: api.Specification,
+    sizing: Sizing | None = None,
+    blob: bytes = b"",
 ) -> None:
     """Replace the specification by one with the same mathematics. Re-plan if it `affects_workers`.
 
     `skip_steps` may change after the committed step. The restart fences the workers that have the
-    old ones. A failed job that gains a skipped step runs again.
+    old ones. A failed job that gains a skipped step runs again. A `blob` is from `encode_update`.
     """
-    check_specification(specification)
     specification = count_irregular_steps(machine, specification)
-    if compute_job_fingerprint(specification.job) != machine.job_hash:
-        raise InputError(
-            f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
-            "options, locations of files and uncommitted skip_steps can change"
-        )
-    if edited := find_edited_file(machine.job, specification.job):
-        key, _, file = edited
-        raise InputError(f"{key}: the content of {file.url} has changed since submission")
+    blob = blob or encode_update(describe_updated_job(machine), specification).blob
     check_skip_steps(machine.job, specification.job, machine.record.step)
     if specification == machine.specification:
         return
@@ -199,7 +205,7 @@ def update_job(
     needs_restart = updates.affects_workers(machine.specification, specification)
     previous_id = machine.record.specification_id
     updates.apply_checkpoint_settings(machine, machine.job, specification.job)
-    specification_id = machine.writer.add_blob(compress_specification(specification))
+    specification_id = machine.writer.add_blob(blob)
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
@@ -328,22 +334,6 @@ def _check_prefixes(name: str, *reserved_prefixes: str) -> None:
     for prefix in reserved_prefixes:
         if name.startswith(prefix):
             raise InputError(f"pin name {name!r} starts with the reserved {prefix!r}")
-
-
-def check_specification(specification: api.Specification) -> None:
-    """Raise InputError if `specification` is invalid on any cluster."""
-    job = specification.job
-    check_job_values(job)
-    try:
-        msgspec.msgpack.encode(specification)
-    except OverflowError:
-        raise InputError("the job has an integer that does not fit in 64 bits") from None
-    check_attachments(job)
-    if job.arithmetic_version != VERSIONS.arithmetic:
-        raise InputError(
-            f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "
-            f"version {VERSIONS.arithmetic}"
-        )
 
 
 def _check_ancestors(

@@ -1,26 +1,31 @@
 """The checks of a submitted or updated job that need files, metadata or the planner."""
 
-import asyncio
 from collections.abc import Set
+from typing import NamedTuple
 
 import msgspec
 
 from soapstone.controller.commands import accounts
-from soapstone.controller.commands.job_commands import check_specification
+from soapstone.controller.commands.encoded_jobs import (
+    EncodedJob,
+    UpdatedJob,
+    encode_submission,
+    encode_update,
+)
+from soapstone.controller.commands.job_commands import describe_updated_job
 from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.http.backup_access import check_backup_owners, store_backup_tokenizer
+from soapstone.controller.http.job_bodies import JobBody
+from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.shared_calls import compute_for_job
 from soapstone.controller.term.active import ActiveController
 from soapstone.data.locations import get_parent_url
 from soapstone.data.roots import iterate_job_urls
-from soapstone.protocol.api import Specification
-from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.api import Submission
 from soapstone.protocol.record import Sizing
-from soapstone.protocol.specification_blobs import compress_specification
 from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors
-from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
-from soapstone.spec.size_limits import MAX_CONFIG_BYTES, MAX_SPECIFICATION_BYTES, check_size
+from soapstone.spec.size_limits import MAX_SPECIFICATION_BYTES, check_size
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
 MAX_METADATA_FRACTION = 0.8
@@ -29,36 +34,15 @@ FREE_SPACE_REUSE_SECONDS = 0.5
 MAX_UNCHECKED_GROWTH_BYTES = 4096
 
 
-class _RawModel(msgspec.Struct):
-    config: msgspec.Raw = msgspec.Raw()
-    base_config: msgspec.Raw = msgspec.Raw()
+class Admission(NamedTuple):
+    """An accepted job's sizing, and what its command need not compute again."""
+
+    sizing: Sizing | None = None
+    encoded: EncodedJob = EncodedJob()
 
 
-class _RawJob(msgspec.Struct):
-    model: _RawModel
-
-
-class _RawBody(msgspec.Struct):
-    """A `Submission` has `specification`, and a `Specification` has `job`."""
-
-    specification: "_RawBody | None" = None
-    job: _RawJob | None = None
-
-
-def check_config_sizes(body: bytes) -> None:
-    """Refuse a large config before it is decoded: millions of small lists take seconds."""
-    if len(body) > MAX_CONFIG_BYTES:
-        raw = msgspec.json.decode(body, type=_RawBody)
-        if (job := (raw.specification or raw).job) is not None:
-            for name, config in msgspec.structs.asdict(job.model).items():
-                check_size(f"model.{name}", len(config), MAX_CONFIG_BYTES, "bytes of JSON")
-
-
-async def check_update_space(
-    active: ActiveController, specification: Specification, stored_bytes: int
-) -> None:
-    """Like `check_metadata_space`, for a `specification` that replaces one of `stored_bytes`."""
-    blob = await compute_for_job(specification.job, compress_specification, specification)
+async def check_update_space(active: ActiveController, blob: bytes, stored_bytes: int) -> None:
+    """Like `check_metadata_space`, for a specification that replaces one of `stored_bytes`."""
     if len(blob) > stored_bytes + MAX_UNCHECKED_GROWTH_BYTES:
         await check_metadata_space(active)
 
@@ -81,22 +65,33 @@ async def check_metadata_space(active: ActiveController) -> None:
 
 
 async def admit_job(
-    active: ActiveController, specification: Specification, user: str, previous: Job | None = None
-) -> Sizing | None:
-    """Return the job's sizing, or raise InputError if it may not or cannot run.
+    active: ActiveController, body: JobBody, user: str, updated: JobMachine | None = None
+) -> Admission:
+    """Return the job's admission, or raise InputError if it may not or cannot run.
 
     Without `data_roots`, only operators name files. A job that is submitted before the nodes have
     joined has no sizing yet, and `DeferredAdmission` checks it later. A request that is repeated
-    after InProgressError continues to wait for the same checks. An update has a `previous` job.
+    after InProgressError continues to wait for the same checks.
     """
-    check_specification(specification)
-    encoded = msgspec.msgpack.encode(specification)
-    check_size("the job", len(encoded), MAX_SPECIFICATION_BYTES, "bytes with its lists of files")
-    previous_urls = frozenset(url for _, url in (iterate_job_urls(previous) if previous else ()))
-    key = user, previous_urls, await asyncio.to_thread(hash_bytes, encoded)
-    return await active.admissions.await_result(
-        key, lambda: _check_job(active, specification, user, previous_urls)
+    previous = describe_updated_job(updated) if updated else None
+    previous_id = updated.record.specification_id if updated else None
+    key = user, body.key, body.specification.job.irregular_kept_count, previous_id
+    admission: Admission = await active.job_calls.await_result(
+        key, lambda: run_admission(active, body, user, previous)
     )
+    return admission
+
+
+def _encode_job(body: JobBody, previous: UpdatedJob | None) -> tuple[EncodedJob, Set[str]]:
+    """Return the checked job, and the URLs of the `previous` job that it updates."""
+    specification = body.specification
+    if previous is not None:
+        encoded = encode_update(previous, specification)
+    else:
+        encoded = encode_submission(body.submission or Submission(specification, ""))
+    byte_count = len(msgspec.msgpack.encode(specification))
+    check_size("the job", byte_count, MAX_SPECIFICATION_BYTES, "bytes with its lists of files")
+    return encoded, {url for _, url in iterate_job_urls(previous.job)} if previous else set()
 
 
 async def _check_backup_order(active: ActiveController, job: Job, user: str) -> None:
@@ -114,31 +109,29 @@ async def _check_backup_order(active: ActiveController, job: Job, user: str) -> 
         )
 
 
-async def _check_job(
-    active: ActiveController, specification: Specification, user: str, previous_urls: Set[str]
-) -> Sizing | None:
+async def run_admission(
+    active: ActiveController, body: JobBody, user: str, previous: UpdatedJob | None = None
+) -> Admission:
+    """Like `admit_job`, however long that takes. An update has a `previous` job."""
+    job = body.specification.job
+    encoded, previous_urls = await compute_for_job(job, _encode_job, body, previous)
     coordinator = active.coordinator
     roots = active.options.data_roots
     membership = coordinator.membership
     is_operator = accounts.is_operator(coordinator.queue.registry, user)
     if roots or not is_operator:
-        await active.root_checker.check_job(specification.job, user)
+        await active.root_checker.check_job(job, user)
     if not is_operator:
-        await check_backup_owners(active, specification.job, user, previous_urls)
-    job = specification.job
+        await check_backup_owners(active, job, user, previous_urls)
     if not previous_urls:
         await _check_backup_order(active, job, user)
         await store_backup_tokenizer(active, job, user)
-    await compute_for_job(job, compute_job_fingerprint, job)  # Fills its cache.
     if membership.known and not is_operator:
         await active.wait_until(membership.has_started)
-    if not membership.known or not membership.has_started():
-        return None
     cluster = coordinator.get_known_cluster()
-    if not cluster.nodes:
-        return None
-    blob = await compute_for_job(job, compress_specification, specification)
-    result = await active.estimates.size_job(SizingRequest(blob, cluster), user)
+    if not (cluster.nodes and membership.has_started()):
+        return Admission(None, encoded)
+    result = await active.estimates.size_job(SizingRequest(encoded.blob, cluster), user)
     if isinstance(result, PlanFailure):
         raise (InputError if result.is_input_error else SoapstoneError)(result.reason)
-    return result
+    return Admission(result, encoded)

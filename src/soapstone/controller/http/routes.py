@@ -13,9 +13,11 @@ from msgspec.structs import replace
 
 from soapstone.controller.backups.written_backups import build_backup_list
 from soapstone.controller.commands import accounts, job_commands
+from soapstone.controller.commands.encoded_jobs import EncodedJob
+from soapstone.controller.commands.idempotency import check_repetition
 from soapstone.controller.http.admission import (
+    Admission,
     admit_job,
-    check_config_sizes,
     check_metadata_space,
     check_update_space,
 )
@@ -25,6 +27,7 @@ from soapstone.controller.http.authorization import (
     check_read_access,
     is_reader,
 )
+from soapstone.controller.http.job_bodies import decode_body, read_job_body
 from soapstone.controller.http.listing_routes import find_listed_job, find_submission_id
 from soapstone.controller.http.ordering import (
     apply_job_command,
@@ -44,7 +47,6 @@ from soapstone.jobs.continuation import is_continuation
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_broadcast
-from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.protocol.record import JobRecord, Origin
 from soapstone.protocol.request_order import REQUEST_ID_HEADER
 from soapstone.protocol.storage_notes import describe_doubt
@@ -70,20 +72,7 @@ class StepUnavailableError(Exception):
 
 async def read_body(request: web.Request, body_type: type[T]) -> T:
     """Decode the request's JSON body as `body_type`."""
-    return await _decode_body(request, partial(msgspec.json.decode, type=body_type))
-
-
-async def read_specification(request: web.Request) -> api.Specification:
-    """Like `read_body`, with the limits and the shared file lists of a job."""
-    await _decode_body(request, check_config_sizes)
-    return await _decode_body(request, partial(decode_specification, format_name="json"))
-
-
-async def _decode_body(request: web.Request, decode: Callable[[bytes], T]) -> T:
-    try:
-        return decode(await request.read())
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise InputError(f"invalid request body: {error}") from error
+    return decode_body(await request.read(), partial(msgspec.json.decode, type=body_type))
 
 
 async def find_served_job(active: ActiveController, request: web.Request) -> JobMachine:
@@ -134,12 +123,23 @@ async def _check_sample_order(active: ActiveController, job: Job, origin: Origin
         )
 
 
+async def _check_repetition(
+    active: ActiveController, submission: api.Submission, key: str, job_id: str
+) -> Admission:
+    """Refuse `submission`, whose body has `key`, unless it has created the job `job_id`."""
+    machine = active.coordinator.jobs[job_id]
+    arguments = (machine.job, check_repetition, submission, machine.record, machine.job)
+    await active.job_calls.await_result((job_id, key), partial(compute_for_job, *arguments))
+    return Admission(None, EncodedJob(b"", machine.record.submission_hash))
+
+
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
     """Create a job from a `Submission`, and return its `JobStatus`."""
-    await _decode_body(request, check_config_sizes)
-    submission = await _decode_body(request, decode_submission)
+    body = await read_job_body(active, request, is_submission=True)
+    submission = body.submission
+    assert submission is not None
     user = authenticate_user(active, request)
-    sizing = None
+    admission = Admission()
     job_id = await find_submission_id(active, submission.idempotency_key, user)
     await active.load_job(job_id)
     if submission.origin is not None:
@@ -149,7 +149,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
             if submission.origin is not None:
                 await check_read_access(active, user, submission.origin.job_id)
             await check_metadata_space(active)
-            sizing = await admit_job(active, submission.specification, user)
+            admission = await admit_job(active, body, user)
             if submission.origin is not None:
                 await _check_sample_order(active, submission.specification.job, submission.origin)
         except (InputError, web.HTTPException) as error:
@@ -157,10 +157,12 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
                 record_refusal(active, request, job_id, error)
                 raise
     try:
+        if job_id in active.coordinator.jobs and not admission.encoded.blob:
+            admission = await _check_repetition(active, submission, body.key, job_id)
         authenticate_user(active, request)  # The token may have been revoked meanwhile.
         if job_id not in active.coordinator.jobs:
             check_not_refused(active, request, job_id)
-        machine = job_commands.submit_job(active.coordinator, submission, user, sizing)
+        machine = job_commands.submit_job(active.coordinator, submission, user, *admission)
     except InputError as error:
         if job_id not in active.coordinator.jobs:
             record_refusal(active, request, job_id, error)
@@ -186,20 +188,19 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     """Replace the `Specification`, and return the `JobStatus`."""
-    specification = await read_specification(request)
+    body = await read_job_body(active, request)
     machine = await find_served_job(active, request)
-    specification = job_commands.count_irregular_steps(machine, specification)
-    job_id = machine.record.job_id
-    sizing = None
+    specification = job_commands.count_irregular_steps(machine, body.specification)
+    body = body._replace(specification=specification)
+    job_id, checked_id = machine.record.job_id, machine.record.specification_id
+    admission = Admission()
     refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:
         _check_precondition(request, machine.record)
         stored_bytes = len(machine.writer.blobs[machine.record.specification_id])
         try:
-            await check_update_space(active, specification, stored_bytes)
-            sizing = await admit_job(
-                active, specification, authenticate_user(active, request), machine.job
-            )
+            admission = await admit_job(active, body, authenticate_user(active, request), machine)
+            await check_update_space(active, admission.encoded.blob, stored_bytes)
         except (InputError, web.HTTPException) as error:
             refusal = error  # Raised as the command's, so that it enters the request log.
         machine = await find_served_job(active, request)
@@ -211,9 +212,11 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
         if specification != machine.specification or REQUEST_ID_HEADER in request.headers:
             _check_precondition(request, machine.record)
         if specification != machine.specification:
+            sizing, encoded = admission
+            blob = encoded.blob if machine.record.specification_id == checked_id else b""
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
             job_commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
-            job_commands.update_job(machine, specification, sizing)
+            job_commands.update_job(machine, specification, sizing, blob)
 
     previous_id = machine.record.specification_id
     apply_job_command(active, request, machine, replace_specification)

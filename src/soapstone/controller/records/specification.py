@@ -114,6 +114,16 @@ class SpecificationCache:
             self._decoded = (blob_id, replace(specification, job=job))
         return self._decoded[1]
 
+    @property
+    def has_fingerprint(self) -> bool:
+        """Whether `get_fingerprint` need not compute it."""
+        return self._fingerprint is not None or self._writer.desired.latest is not None
+
+    def set_fingerprint(self, fingerprint: str) -> None:
+        """Take the `fingerprint` that a thread has computed, unless it is known by now."""
+        if not self.has_fingerprint:
+            self._fingerprint = fingerprint
+
     def get_fingerprint(self) -> str:
         """Return the job's fingerprint. No update changes it, and 10,000 files take 0.1 s."""
         if self._fingerprint is None:

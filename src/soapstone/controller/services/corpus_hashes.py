@@ -1,19 +1,27 @@
-"""The hashes of token files that a submission can take from other jobs."""
+"""The hashes of token files that a submission can take from other jobs.
 
+The search takes no longer than hashing the files would, however many jobs and lists there are.
+"""
+
+import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing, suppress
 from functools import partial
 
 from soapstone.controller.coordination.coordinator import Coordinator
-from soapstone.controller.shared_calls import compute_for_job
+from soapstone.controller.shared_calls import compute_for_job, compute_in_thread
 from soapstone.protocol.api import KnownHashes
 from soapstone.protocol.record import FINAL_STATES
 from soapstone.spec.input_files import list_corpus_files, list_datasets
 from soapstone.spec.job import InputFile, Job, TokenFile
 
 MAX_RECENT_CORPORA = 32
+HASH_BYTES_PER_SECOND = 200e6
+MIN_SEARCH_SECONDS = 1.0
 
 _Files = tuple[TokenFile, ...]
+_Key = tuple[object, ...]
 
 
 class CorpusHashes:
@@ -35,25 +43,55 @@ class CorpusHashes:
 
     async def find_hashes(self, job: Job) -> list[KnownHashes | None]:
         """Return the latest known hashes of each of `list_corpus_files(job)`."""
-        jobs = []
-        for job_id, machine in list(self._coordinator.jobs.items()):
-            if machine.record.state not in FINAL_STATES:
+        keys, missing = await compute_for_job(job, _list_keys, job)
+        seconds = MIN_SEARCH_SECONDS + sum(missing.values()) / HASH_BYTES_PER_SECOND
+        found: dict[_Key, KnownHashes] = {}
+        searched: dict[int, _Files] = {}  # Jobs share equal lists.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds), aclosing(self._iterate_lists(job)) as lists:
+                while len(found) < len(missing) and (files := await anext(lists, None)) is not None:
+                    if id(files) not in searched:
+                        searched[id(files)] = files
+                        found = await compute_in_thread(_select_hashes, files, missing) | found
+        return list(map(found.get, keys))
+
+    async def _iterate_lists(self, job: Job) -> AsyncGenerator[_Files, None]:
+        """Yield the latest first. Unread lists that other patterns have selected come last."""
+        for files in reversed(list(self._recent_files)):
+            yield files
+        for is_first_pass in (True, False):
+            for job_id, machine in reversed(list(self._coordinator.jobs.items())):
+                await asyncio.sleep(0)
+                datasets = []
+                if machine.record.state in FINAL_STATES:
+                    continue
+                if is_first_pass and machine.specifications.unread_segments:
+                    patterns_hash = None
+                    with machine.isolate_errors():
+                        patterns_hash = machine.settings.data.patterns_hash
+                    if patterns_hash != job.data.patterns_hash:
+                        continue
                 await self._wait_until(partial(self._coordinator.load_job, job_id))
                 with machine.isolate_errors():
-                    jobs.append(machine.job)
-        lists = [*(d.files for item in jobs for d in list_datasets(item)), *self._recent_files]
-        return await compute_for_job(job, _find_hashes, job, {id(n): n for n in lists}.values())
+                    datasets = list_datasets(machine.job)
+                for data in datasets:
+                    yield data.files
 
 
-def _find_hashes(job: Job, file_lists: Iterable[_Files]) -> list[KnownHashes | None]:
-    def get_key(file: InputFile) -> tuple[object, ...]:
-        location = file.url.partition("?")[0]
-        return location, file.size_bytes, file.fingerprint, file.version, file.stamp
+def _get_key(file: InputFile) -> _Key:
+    return file.url.partition("?")[0], file.size_bytes, file.fingerprint, file.version, file.stamp
 
-    keys = list(map(get_key, list_corpus_files(job)))
-    found: dict[tuple[object, ...], KnownHashes | None] = dict.fromkeys(keys)
-    for files in file_lists:
-        for file in (part for item in files for part in item.list_files()):
-            if file.version and file.content_hash and file.blocks and get_key(file) in found:
-                found[get_key(file)] = KnownHashes(file.content_hash, file.blocks)
-    return [found[key] for key in keys]
+
+def _list_keys(job: Job) -> tuple[list[_Key], dict[_Key, int]]:
+    """Return the key of each file, and the sizes of those that a hash can be found for."""
+    files = list_corpus_files(job)
+    return list(map(_get_key, files)), {_get_key(f): f.size_bytes for f in files if f.version}
+
+
+def _select_hashes(files: _Files, keys: dict[_Key, int]) -> dict[_Key, KnownHashes]:
+    return {
+        key: KnownHashes(file.content_hash, file.blocks)
+        for item in files
+        for file in item.list_files()
+        if file.content_hash and file.blocks and (key := _get_key(file)) in keys
+    }

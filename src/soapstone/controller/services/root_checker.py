@@ -10,7 +10,7 @@ from contextlib import suppress
 import msgspec
 
 from soapstone.controller.metadata.layout import DeposedError
-from soapstone.controller.shared_calls import start_shared_task
+from soapstone.controller.shared_calls import compute_for_job, start_shared_task
 from soapstone.data import roots_process
 from soapstone.data.roots import describe_refusal, iterate_job_urls
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -41,7 +41,7 @@ class RootChecker:
 
     async def check_job(self, job: Job, user: str) -> None:
         """Raise InputError unless everything that nodes read or write for `job` is under a root."""
-        keys_by_url = {url: key for key, url in iterate_job_urls(job)}
+        keys_by_url = await compute_for_job(job, _find_keys_by_url, job)
         if not keys_by_url:
             return
         slots = self._slots[user]
@@ -124,3 +124,7 @@ class RootChecker:
         self._exits.add(task)
         task.add_done_callback(self._exits.remove)
         task.add_done_callback(lambda _: slots.release())
+
+
+def _find_keys_by_url(job: Job) -> dict[str, str]:
+    return {url: key for key, url in iterate_job_urls(job)}

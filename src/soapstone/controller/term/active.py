@@ -46,16 +46,22 @@ from soapstone.controller.services.entry_reader import EntryReader
 from soapstone.controller.services.maintenance import MetadataMaintenance
 from soapstone.controller.services.read_grants import ReadGrants
 from soapstone.controller.services.root_checker import RootChecker
-from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
+from soapstone.controller.shared_calls import (
+    CoalescedRead,
+    ResumableCalls,
+    compute_for_job,
+    compute_in_thread,
+)
 from soapstone.controller.upgrade.token_hashes import TokenHashMigration
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.protocol.record import JobRecord, Sizing
+from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.request_order import choose_count_offset
 from soapstone.protocol.specification_blobs import BlobTable, Segments, decode_segments
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.size_limits import MAX_SPECIFICATION_BYTES
 from soapstone.transport.channel import Channel
 from soapstone.transport.outbox import Outbox
@@ -118,7 +124,7 @@ class ActiveController:
         self.root_checker = RootChecker(options.data_roots)
         self.backup_reader = BackupReader(options.data_roots)
         self.backup_search = BackupSearch(self.backup_reader, metadata.read_history)
-        self.admissions = ResumableCalls[Sizing | None]()
+        self.job_calls = ResumableCalls[Any]()
         membership = Membership(
             self, options.timeouts, nodes, options.expected_node_count, is_failover
         )
@@ -450,6 +456,7 @@ class ActiveController:
         self._has_event.set()
 
     async def _plan(self, request: PlanRequest) -> None:
+        self._start_job_task(request.job_id, partial(self._compute_job_hash, request.job_id))
         result = await self._planners.plan(request)
         if isinstance(result, PlanFailure):
             logger.warning("job %s has no plan: %s", request.job_id, result.reason)
@@ -468,10 +475,21 @@ class ActiveController:
         The list's id is its hash, so it can be read from the store while the log cannot release.
         """
         file_list = await self._repeat_call(read_file_list, self._log.store, segments.file_list_id)
-        with suppress(Exception):  # This fills a cache. An invalid list fails its job below.
-            await asyncio.to_thread(decode_segments, segments._replace(file_list=file_list))
+        machine = self.coordinator.jobs.get(job_id)
+        with suppress(Exception):  # These fill caches. An invalid list fails its job below.
+            complete = segments._replace(file_list=file_list)
+            specification = await compute_in_thread(decode_segments, complete)
+            if machine is not None and machine.record.latest is None:
+                await compute_in_thread(compute_job_fingerprint, specification.job)
         self.coordinator.handle_file_list(job_id, file_list)
         self._has_event.set()
+
+    async def _compute_job_hash(self, job_id: str) -> None:
+        """Spare the job's first commit the fingerprint of its files."""
+        machine = self.coordinator.jobs.get(job_id)
+        if machine is not None and not machine.specifications.has_fingerprint:
+            job_hash = await compute_for_job(machine.job, compute_job_fingerprint, machine.job)
+            machine.specifications.set_fingerprint(job_hash)
 
     async def _continue_recoveries(self) -> None:
         await self.wait_until(lambda: self.event_log.is_loaded)
