@@ -8,5 +8,6 @@
 
 **Fix.** It searches one list at a time in a thread, and ends once it has every hash. Lists in memory and those of equal patterns come first. It gives up after
 the time that hashing the files would take, so a small corpus never waits for long, and a large one still saves its hour.
+The check of the quotas also passed over every user's jobs, and now reads an index by owner.
 
 **Test.** The two tests of submissions in `tests/controller/test_unread_file_lists.py`.

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.environment import SizingRequest
-from soapstone.controller.http import admission, routes
+from soapstone.controller.http import admission, job_bodies
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.services import maintenance
@@ -59,7 +59,7 @@ def test_an_oversized_job_is_refused(controller, build_large_job, message):
 
 
 def test_an_oversized_config_is_refused_before_it_is_decoded(controller, monkeypatch):
-    monkeypatch.setattr(routes, "decode_submission", None)
+    monkeypatch.setattr(job_bodies, "decode_submission", None)
     job = change_model(config={"key": [[]] * 2**20})
     body = msgspec.json.encode(api.Submission(api.Specification(job), "key"))
     assert controller.send_request("POST", "/jobs", body)[0] == 400

@@ -156,8 +156,10 @@ def _check_quotas(
     registry = coordinator.queue.registry
     others = [
         machine
-        for key, machine in coordinator.jobs.items()
-        if registry.get_charged_user(machine.record.owner) == user and key != job_id
+        for owner, machines in coordinator.table.jobs_by_owner.items()
+        if registry.get_charged_user(owner) == user
+        for key, machine in machines.items()
+        if key != job_id
     ]
     archived_bytes = coordinator.archive.count_stored_bytes(coordinator.queue.registry)[user]
     machine = coordinator.jobs.get(job_id)

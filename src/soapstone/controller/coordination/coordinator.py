@@ -109,7 +109,7 @@ class Coordinator:
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
         self.verdicts.update_job(self.jobs[job_id])
-        machine = self.jobs.pop(job_id)
+        machine = self.table.pop_machine(job_id)
         writer = machine.writer
         self.table.deleting[job_id] = machine
         self.deleted[job_id] = writer

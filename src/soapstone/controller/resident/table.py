@@ -49,6 +49,7 @@ class JobTable:
         self.timeline = timeline
         # By job id, in order of submission.
         self.jobs: dict[str, JobMachine] = {}
+        self.jobs_by_owner: dict[str, dict[str, JobMachine]] = {}
         # The writers of the tombstones, and the machines of those that are not confirmed yet.
         self.deleted: dict[str, RecordWriter] = {}
         self.deleting: dict[str, JobMachine] = {}
@@ -103,6 +104,7 @@ class JobTable:
         ):
             later.append(self.jobs.popitem())
         self.jobs[record.job_id] = machine
+        self.jobs_by_owner.setdefault(record.owner, {})[record.job_id] = machine
         with machine.isolate_errors():
             if context.is_sealed:
                 seal_job(machine)
@@ -115,8 +117,16 @@ class JobTable:
     def remove_job(self, job_id: str) -> None:
         """Drop the machine or the writer of a job that moves into the archive."""
         self.listing_version += 1
-        if self.jobs.pop(job_id, None) is None:
+        if job_id in self.jobs:
+            self.pop_machine(job_id)
+        else:
             del self.deleted[job_id]
+
+    def pop_machine(self, job_id: str) -> JobMachine:
+        """Remove the machine of `job_id`, and return it."""
+        machine = self.jobs.pop(job_id)
+        del self.jobs_by_owner[machine.record.owner][job_id]
+        return machine
 
     def delete_stored_job(self, job_id: str, names: list[str]) -> None:
         """Have the nodes `names` delete the files of `job_id`, if its tombstone is confirmed."""
