@@ -14,7 +14,7 @@ constraint. Only a user's first job that can run is told to wait for a turn.
 job of a user may never get one. The other used the decision's own guarantee, which includes leases, so a blocked job alternated between "reserved" and "turn".
 Reasons now use the guarantee without leases.
 
-**What remains.** In 2 of 400 seeds (52 and 244), the users of overlapping reservations take turns with jobs that do not fit them together. A job that they block for good
-then reads "turn" for part of the time.
+**What remains.** In 2 of 400 seeds, the guarantee of overlapping reservations changes with their users' excess. In seed 244, "turn" is shown until the excess has settled, and "reserved" from then on.
+In seed 52, a user's earlier job alternates between the two, and her next job reads "turn" in a quarter of the decisions although it never gets one. `tests/known_issues/test_queue.py` has that case.
 
 **Test.** `tests/controller/queue/test_wait_reasons.py` checks the facts of every reason after every decision, and that an announced turn comes.

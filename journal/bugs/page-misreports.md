@@ -1,6 +1,6 @@
 # The web page, `status` and the events disagreed or misled
 
-**Found by** an independent model tester, the web page. A model developer found the last two rows while comparing all reports on real processes.
+**Found by** an independent model tester, the web page. A model developer found the last three rows while comparing all reports on real processes.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -10,6 +10,7 @@
 | A disconnected node had no problem; a link with a final slash opened the queue; `only_problems=false` was read as true; "1 nodes"; "1.87 min" | | Each is corrected |
 | Without enough witnesses, a job's reason advised `drain` of the nodes with its only copies | The reason was the log's alone | It adds that the job would then need `rebuild` |
 | Meanwhile a queued job kept blaming a job that was paused | No record can be written, and listings cached the status by record | Every unfinished job that waits names the log's problem, which is part of the cache key |
+| If the witnesses returned and no worker was lost, `paused` stayed a running job's last event | No record changed | The event `resumed` follows |
 | `status` showed nothing where the page and `doctor` showed one copy | It reported only lost steps | It reports one copy too |
 
 **Tests.** The last five tests of `tests/controller/dashboard/test_views.py` use Chromium. `tests/controller/dashboard/test_agreement.py` kills both nodes of a real cluster in turn, and

@@ -54,6 +54,17 @@ def test_a_waiting_job_names_the_blocked_log_and_not_the_paused_job():
     assert (status.state, status.reason) == ("queued", world.coordinator.membership.log_problem)
 
 
+def test_a_pause_of_the_log_that_interrupts_no_worker_ends_with_an_event():
+    world = World(seed=1, node_count=3)
+    start_job(world, last_step=1000)
+    membership = world.coordinator.membership
+    membership.events.pending.clear()
+    for problem in ("a witness is slow", "two are slow", None):
+        membership.log_problem = problem
+        world.coordinator.advance()
+    assert [event.kind for event in membership.events.pending] == ["paused", "resumed"]
+
+
 def test_a_step_is_missing_only_after_every_store_has_answered():
     world = World(seed=1, node_count=5)
     job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=2, max_nodes=2))

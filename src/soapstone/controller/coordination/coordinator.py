@@ -30,7 +30,7 @@ from soapstone.controller.nodes.node_identity import (
 )
 from soapstone.controller.resident.changes import (
     record_job_change,
-    record_log_pause,
+    record_log_change,
     record_node_loss,
 )
 from soapstone.controller.resident.job_queue import JobQueue
@@ -92,7 +92,7 @@ class Coordinator:
         self._data_roots = data_roots
         self._network = network
         self._running_jobs: list[JobMachine] = []
-        self._was_log_blocked = False
+        self._recorded_log_problem: str | None = None
         self._departure_requests: set[str] = set()  # Each heartbeat causes one evaluation.
         if timeline not in (0, *registry.timelines):
             self.queue.update_registry(timelines=(*registry.timelines, timeline))
@@ -299,9 +299,8 @@ class Coordinator:
                 job.policy.add_silence(name, job.run.nodes if job.run else ())
             self.environment.disconnect(name)
             self.handle_disconnect(name, cause)
-        if not self._was_log_blocked:
-            record_log_pause(self.membership, self.jobs.values())
-        self._was_log_blocked = self.membership.log_problem is not None
+        record_log_change(self.membership, self.jobs.values(), self._recorded_log_problem)
+        self._recorded_log_problem = self.membership.log_problem
         self.membership.end_exclusions()
         with self._isolate_task("the check of the nodes"):
             self.table.missing_workers.advance()

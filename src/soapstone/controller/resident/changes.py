@@ -28,12 +28,21 @@ def record_node_loss(
         events.record_event("node_lost", f"{cause}; it {role}", [name], record)
 
 
-def record_log_pause(membership: Membership, machines: Iterable[JobMachine]) -> None:
-    """Record the jobs that the new `log_problem` pauses. Their records cannot change meanwhile."""
-    if (problem := membership.log_problem) is not None:
-        for record in filter(None, (machine.writer.confirmed for machine in machines)):
-            if get_shown_state(record, problem) != record.visible_state:
-                membership.events.record_event("paused", problem, record=record)
+def record_log_change(
+    membership: Membership, machines: Iterable[JobMachine], previous_problem: str | None
+) -> None:
+    """Record the jobs that a `log_problem` has paused or released. No record shows that."""
+    problem = membership.log_problem
+    if (problem is None) == (previous_problem is None):
+        return
+    events = membership.events
+    for record in filter(None, (machine.writer.confirmed for machine in machines)):
+        if get_shown_state(record, problem) == get_shown_state(record, previous_problem):
+            continue
+        if problem is not None:
+            events.record_event("paused", problem, record=record)
+        elif record.job_id not in events.interrupted_at:  # Otherwise `recovered` follows.
+            events.record_event("resumed", "the metadata can be stored again", record=record)
 
 
 def _find_role(machine: JobMachine, name: str) -> str | None:
