@@ -124,6 +124,8 @@ class Join(Message, frozen=True, kw_only=True):
     miscomputation: "WorkerFailed | None" = None
     # Valid until the first `Heartbeat`. None means `node.disk_bytes`.
     free_disk_bytes: int | None = None
+    # Tells the file system of the node's directory from the others of its machine.
+    device_number: int = 0
     # True if the directory has jobs that only migrated metadata can have records of.
     has_legacy_jobs: bool = False
     # True after a `Refusal` for another cluster's directory. The node then offers no files.
@@ -392,12 +394,14 @@ class CopyChunks(JobMessage, frozen=True, kw_only=True):
 
     The copy ends before the first chunk that would leave less than `reserved_bytes` of free disk.
     If it `checks_replay`, the holders first replay their chains, and drop those that fail.
+    If it `is_reversed`, it begins with the last chunk.
     """
 
     copy_id: int
     source: StateLocation
     reserved_bytes: int = 0
     checks_replay: bool = False
+    is_reversed: bool = False
 
 
 class BackupFollower(msgspec.Struct, frozen=True, array_like=True):

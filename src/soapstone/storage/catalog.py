@@ -75,7 +75,7 @@ class Catalog:
             return job.ledger.get_holding(key) if job else Holding(key, ())
 
     def take_found_chunks(self) -> list[ChunksFound]:
-        """Return the reports that are due, for jobs whose lost chunks are valid again."""
+        """Return the reports that are due, for chunks that no other message announces."""
         with self.lock:
             job_ids = [job_id for job_id in self.pending_reports if job_id in self.jobs]
             self.pending_reports -= Counter(self.pending_reports.keys())

@@ -9,7 +9,7 @@ from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.client import Fill, StateReader
 from soapstone.storage.disk import BLOCK_BYTES
-from soapstone.storage.errors import CopySpaceError, StoreError
+from soapstone.storage.errors import ChunksUnavailableError, CopySpaceError, StoreError
 from soapstone.storage.messages import ChunkStart
 from soapstone.storage.segment import ChunkEntry
 from soapstone.storage.store import ChunkStore
@@ -53,7 +53,15 @@ def copy_chunks(
         if not numbers:
             store.check_generation(job_id, request.generation)
             return 0
-        _ChainWriter(store, request, is_cancelled).write_chains(reader, numbers)
+        if request.is_reversed:
+            numbers.reverse()
+        try:
+            _ChainWriter(store, request, is_cancelled).write_chains(reader, numbers)
+        except ChunksUnavailableError:
+            if reader.digests:  # Together with another copy's, these may complete the step.
+                with store.lock:
+                    store.pending_reports[job_id] += 1
+            raise
         byte_count = reader.received_bytes.total()
         if unreadable := [number for number in reader.digests if not has_valid_copy(number)]:
             raise StoreError(f"{len(unreadable)} copied chunks cannot be read back from the disk")
@@ -74,15 +82,19 @@ class _ChainWriter:
         self._reserved_offset = 0
 
     def write_chains(self, reader: StateReader, numbers: list[int]) -> None:
-        """Store the chains of the chunks `numbers`, up to the first that does not fit."""
+        """Store the chains of the chunks `numbers`, up to the first that cannot be copied."""
+        error = None
         with suppress(_ReservedSpaceError), self._open_segment:
             self._start_segment()
             try:
                 reader.read_chains(numbers, self._receive_chain)
-            except _ReservedSpaceError:
+            except (_ReservedSpaceError, ChunksUnavailableError) as caught:
                 if not self._entries:
                     raise
+                error = caught
             self._finish_segment()
+        if isinstance(error, ChunksUnavailableError):
+            raise error
 
     def _start_segment(self) -> None:
         request = self._request

@@ -182,6 +182,7 @@ class SegmentWriter:
             piece = self._buffer[self.buffered_bytes :][: min(PIECE_BYTES, stop - self.offset)]
             fill_piece(piece)
             self.buffered_bytes += len(piece)
+            self._disk.transferred_bytes += len(piece)
             yield piece
 
     def append_data(self, data: bytes | memoryview) -> None:
@@ -228,5 +229,4 @@ class SegmentWriter:
             self._before_write()
         with self._time_write():
             write_all(self._descriptor, self._buffer[: self.buffered_bytes], self._flushed_bytes)
-        self._disk.transferred_bytes += self.buffered_bytes
         self._flushed_bytes, self.buffered_bytes = self.offset, 0
