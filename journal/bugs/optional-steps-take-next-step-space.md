@@ -1,4 +1,4 @@
-# Steps that the controller had chosen to keep stopped jobs (open in part)
+# Steps that the controller had chosen to keep stopped jobs
 
 **Found by.** Independent model testers, resources and clients: `kept_steps_starve_other_job`, `kept_steps_block_shrunk_job`, `spike_steps_fill_disk`,
 `controller_pins_exceed_quota`.
@@ -16,7 +16,9 @@ then found two losses. One full disk deleted a kept step from all nodes, althoug
 of one second, each release renewed the carried figure, so a job deleted 17 of its next 20 kept steps on nearly empty disks. A deleted step is worse than a pause,
 so the release is gone.
 
-**Open.** A job that has shrunk can still fill its disks with the steps that it has kept, and a later job waits for space. A release must be the last resort: after moving
-copies and leaving out the short node, from one account of each disk that does not depend on late heartbeats, and with an event for each step.
+**Second fix.** One account of each disk serves admission, resumes, updates, the start of a run, partners, copies and kept steps. A short disk is met by moving copies, then by
+leaving it out, and only after four minutes by releasing optional steps. [The design](../disk-account.md) has the options and the measurements.
 
-**Test.** `tests/simulation/test_optional_steps.py`, and `tests/known_issues/test_disk_space.py` for what is open.
+**Cost.** A job that needs a release waits for four minutes. A run restarts after a kept step that may have taken the room of the next two.
+
+**Test.** `test_optional_steps.py`, `test_disk_account.py` and `test_disk_schedules.py` in `tests/simulation/`.

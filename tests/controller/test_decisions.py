@@ -5,13 +5,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller.nodes.membership import Member, Membership
+from soapstone.controller.nodes.disk_account import DiskAccount, DiskDemand
+from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.replication import retention
-from soapstone.controller.resident.admission import DiskDemand, find_disk_shortages
 from soapstone.controller.timeouts import Timeouts
-from soapstone.protocol.messages import Heartbeat, Join
+from soapstone.protocol.messages import Join
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec import checkpoint_steps
@@ -65,14 +65,20 @@ def test_default_checkpoints_are_spaced_and_stay_within_the_disk():
     assert list_kept_steps(build_job(9, checkpoint=Checkpoint(2, 3)), 0) == [4, 6, 8]
 
 
-def test_nodes_on_one_machine_share_their_free_disk():
-    def build_holders(loopback):
-        nodes = [replace(build_node(name), loopback=loopback) for name in "abcd"]
-        joins = [Join(versions=VERSIONS, node=n, disk_id="", store_address=("", 0)) for n in nodes]
-        return [Member(join, 0.0, 0.0, set(), Heartbeat(free_disk_bytes=200)) for join in joins]
-
-    assert retention.has_disk_for_checkpoint(build_holders(False), state_bytes=100)
-    assert not retention.has_disk_for_checkpoint(build_holders(True), state_bytes=100)
+@pytest.mark.parametrize(
+    ("loopback", "device_numbers", "is_shared"),
+    [(False, (1, 1, 1, 1), False), (True, (1, 1, 1, 1), True), (True, (1, 2, 3, 4), False)],
+)
+def test_nodes_on_one_file_system_share_their_free_disk(loopback, device_numbers, is_shared):
+    clock = SimpleNamespace(get_time=float, get_unix_time=float)
+    membership = Membership(clock, Timeouts())
+    for name, number in zip("abcd", device_numbers, strict=True):
+        node = replace(build_node(name), loopback=loopback)
+        join = Join(versions=VERSIONS, node=node, disk_id=name, store_address=("", 0))
+        membership.add_member(replace(join, free_disk_bytes=200, device_number=number))
+    disks = DiskAccount(clock, Timeouts(), membership)
+    needed_bytes = disks.sum_by_disk(dict.fromkeys("abcd", 150))
+    assert disks.count_missing_bytes("job", needed_bytes).total() == 400 * is_shared
 
 
 def test_the_job_hash_ignores_locations_but_not_content():
@@ -118,7 +124,8 @@ def test_a_joined_node_has_the_free_space_of_its_disk_not_its_share(share_bytes,
     join = Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1))
     membership.add_member(replace(join, free_disk_bytes=free_bytes))
     demand = DiskDemand("job", unwritten_bytes=100, has_started=False, has_nodes=True)
-    shortages = find_disk_shortages([demand], list(membership.members.values()))
+    disks = DiskAccount(SimpleNamespace(get_time=float), Timeouts(), membership)
+    shortages = disks.admit_jobs([demand])
     assert ("job" in shortages) == (free_bytes < 100)
 
 

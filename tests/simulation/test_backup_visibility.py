@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.backups.followers import select_followers
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.reservations import set_drained
-from soapstone.controller.replication import retention
+from soapstone.controller.job.disk_space import DiskSpace
 from soapstone.protocol.messages import Heartbeat, WriteBackup
 from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
@@ -105,7 +105,7 @@ def test_a_host_that_can_neither_find_nor_write_a_backup_delays_no_later_one():
 @pytest.mark.parametrize("name", ["node0", "node1"])
 def test_unconfirmed_backups_displace_no_later_one(name, has_disk, monkeypatch):
     if not has_disk:
-        monkeypatch.setattr(retention, "has_disk_for_checkpoint", lambda *arguments: False)
+        monkeypatch.setattr(DiskSpace, "can_keep_step", lambda *arguments: False)
     world = World(seed=1, node_count=2)
     world.local_backups = {name: {}}
     world.read_only_backup_nodes = {name}

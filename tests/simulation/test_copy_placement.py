@@ -204,7 +204,7 @@ def limit_disk(world, name, job_id, capacity_bytes):
     return count_free_bytes
 
 
-def test_a_paused_job_reserves_no_space_for_its_next_step():
+def test_a_paused_job_reserves_no_space_for_its_next_step(equal_shares):
     world = World(seed=1, node_count=0)
     for index in range(3):
         world.add_node(replace(build_node(f"node{index}"), disk_bytes=int(1.6 * STATE_BYTES)))
@@ -307,7 +307,7 @@ def test_a_paused_job_deletes_its_surplus_copies_from_a_full_disk():
 @pytest.mark.parametrize(
     "delayed_types", [(messages.Heartbeat,), (messages.Heartbeat, messages.CopyFinished)]
 )
-def test_a_run_waits_for_the_report_of_space_that_a_copy_took(delayed_types):
+def test_a_run_waits_for_the_report_of_space_that_a_copy_took(equal_shares, delayed_types):
     world = World(seed=1, node_count=0)
     disk_bytes = int(1.5 * STATE_BYTES)
     for index in range(3):

@@ -1,15 +1,19 @@
 """A node that gets SIGTERM hands over its work and its copies before it exits."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.commands import job_commands
 from soapstone.controller.commands.reservations import set_drained
 from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.actions import drop_messages, fail_over
 from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.stored_steps import get_latest_key
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
 
@@ -76,6 +80,11 @@ def store_job(world, is_running=False):
         finish_job(world, job_id)
     world.checker.has_intact_disks = True
     return job_id, names
+
+
+def count_progress(world, store):
+    store.progress_count += 1
+    world.queue.schedule(1.0, count_progress, world, store)
 
 
 def count_staying_copies(world, job_id):
@@ -167,6 +176,86 @@ def test_chunks_are_copied_during_a_long_load(is_leaving):
     assert machine.run is run and not run.is_running
 
 
+def test_a_handover_over_one_slow_link_starts_two_copies_from_opposite_ends():
+    world = World(seed=1, node_count=2)
+    finish_job(world, start_job(world, last_step=6))
+    names = list(world.agents)
+    targets = [f"target{index}" for index in range(4)]
+    for name in targets:
+        world.add_node(build_node(name, rack="rack0"))
+    world.queue.run_for(60)
+    requests = {}
+
+    def receive_message(agent, receive, session, message):
+        if isinstance(message, messages.CopyChunks):
+            requests.setdefault(agent, message)
+        else:
+            receive(session, message)
+
+    def share_link():
+        for agent in requests:
+            agent.store.progress_count += 600 // len(requests)
+        world.queue.schedule(0.1, share_link)
+
+    share_link()
+    for agent in map(world.agents.get, targets):
+        agent.receive = partial(receive_message, agent, agent.receive)
+    for name in names:
+        world.agents[name].terminate()
+    world.queue.run_for(40)
+    copies = [(item.is_reversed, item.source.shards[0].holders[0]) for item in requests.values()]
+    assert copies == [(False, min(names)), (True, max(names))]
+
+
+@pytest.mark.parametrize("target_count", [1, 2])
+@pytest.mark.parametrize("slow_name", ["node0", "node1"])
+def test_a_handover_does_not_wait_for_a_slow_holder(slow_name, target_count):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=6)
+    finish_job(world, job_id)
+    for index in range(target_count):
+        world.add_node(build_node(f"target{index}", rack="rack0"))
+    world.queue.run_for(60)
+
+    def receive_message(agent, receive, session, message):
+        shards = message.source.shards if isinstance(message, messages.CopyChunks) else ()
+        if any(shard.holders[0] == slow_name for shard in shards):
+            count_progress(world, agent.store)
+        else:
+            receive(session, message)
+
+    for agent in world.agents.values():
+        agent.receive = partial(receive_message, agent, agent.receive)
+    for name in ("node0", "node1"):
+        world.agents[name].terminate(grace_seconds=10)
+    world.queue.run_for(11)
+    assert count_staying_copies(world, job_id) == target_count
+
+
+@pytest.mark.parametrize("is_copy_in_time", [False, True])
+@pytest.mark.parametrize("snapshot_interval", [1, 4])
+def test_a_step_that_only_leaving_nodes_have_is_not_committed(snapshot_interval, is_copy_in_time):
+    world = World(seed=1, node_count=4, snapshot_interval=snapshot_interval)
+    job_id = start_job(world, last_step=900, resources=Resources(min_nodes=4))
+    world.slow_seconds = 10
+    world.queue.run_for(2)
+    machine = world.coordinator.jobs[job_id]
+    step, generation = machine.record.step, machine.record.generation
+
+    def receive_message(receive, session, message):
+        is_new = isinstance(message, messages.CopyChunks) and message.source.key.step > step
+        if is_copy_in_time or not is_new:
+            receive(session, message)
+
+    for agent in world.agents.values():
+        agent.receive = partial(receive_message, agent.receive)
+    for name in machine.run.placement[0].holders:
+        world.agents[name].terminate(grace_seconds=15)
+    world.queue.run_for(16)
+    assert count_staying_copies(world, job_id) > 0
+    assert get_latest_key(world, job_id) == StateKey(step + is_copy_in_time, generation)
+
+
 @pytest.mark.parametrize("slow_count", [1, 2])
 def test_a_handover_does_not_wait_for_slow_targets(slow_count):
     world = World(seed=1, node_count=2)
@@ -175,12 +264,8 @@ def test_a_handover_does_not_wait_for_slow_targets(slow_count):
         world.add_node(build_node(f"target{index}"))
     world.queue.run_for(60)
 
-    def count_progress(store):
-        store.progress_count += 1
-        world.queue.schedule(1.0, count_progress, store)
-
     for index in range(slow_count):
         drop_messages(world.agents[f"target{index}"], messages.CopyChunks)
-        count_progress(world.agents[f"target{index}"].store)
+        count_progress(world, world.agents[f"target{index}"].store)
     terminate_nodes(world, names)
     assert count_staying_copies(world, job_id) == 2

@@ -9,7 +9,7 @@ from soapstone.controller.commands import job_commands, reservations
 from soapstone.controller.reports import queue_reports
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import ChunkShard
-from soapstone.protocol.ranges import build_ranges, subtract_ranges
+from soapstone.protocol.ranges import subtract_ranges
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation import training
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
@@ -32,20 +32,6 @@ def start_limited_job(seed, node_count, kept_count, capacity_bytes):
     )
     disks = [LimitedDisk(agent, job_id, capacity_bytes) for agent in world.agents.values()]
     return world, job_id, disks
-
-
-@pytest.fixture
-def equal_shares(monkeypatch):
-    plan_job = training.plan_job
-
-    def plan_equal_shares(request, generator):
-        outline = plan_job(request, generator)
-        numbers = generator.sample(range(CHUNK_COUNT), CHUNK_COUNT)
-        count = len(outline.nodes)
-        owned_chunks = tuple(build_ranges(numbers[index::count]) for index in range(count))
-        return replace(outline, owned_chunks=owned_chunks)
-
-    monkeypatch.setattr(training, "plan_job", plan_equal_shares)
 
 
 @pytest.mark.parametrize("node_count", [4, 6])

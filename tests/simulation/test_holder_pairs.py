@@ -197,14 +197,14 @@ def start_paused_job_in_one_rack(state_count):
 
 
 @pytest.mark.parametrize("state_count", [2, 1.2])
-def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(state_count):
+def test_a_paused_job_gets_a_second_rack_on_a_disk_that_fits_its_state(equal_shares, state_count):
     world, job_id, _ = start_paused_job_in_one_rack(state_count)
     for name in ("node0", "node1"):
         world.agents.pop(name).kill()
     assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 1
 
 
-def test_a_resume_evicts_the_rack_copies_that_took_the_space_of_its_next_step():
+def test_a_resume_evicts_the_rack_copies_that_took_the_space_of_its_next_step(equal_shares):
     world, job_id, disk = start_paused_job_in_one_rack(1.2)
     assert all("node2" in list_holders(world, job_id, chunk) for chunk in range(CHUNK_COUNT))
     world.add_node(replace(build_node("node4", rack="b"), disk_bytes=disk.capacity_bytes))

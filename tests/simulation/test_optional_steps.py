@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.commands import job_commands
 from soapstone.controller.job import loss_spikes
+from soapstone.controller.nodes.disk_account import RELEASE_PERIODS
 from soapstone.controller.resident.admission import count_stored_bytes
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
@@ -25,14 +26,27 @@ def limit_disks(world, job_id, state_count):
     return [LimitedDisk(agent, job_id, capacity_bytes) for agent in world.agents.values()]
 
 
-@pytest.mark.parametrize("state_count", [2.5, 5.5])
-def test_a_start_on_a_short_disk_deletes_no_kept_step(state_count):
+def test_a_start_deletes_no_kept_step_if_that_would_not_make_room():
     world = World(seed=1, node_count=2)
     job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
     hold_job(world, job_id)
-    limit_disks(world, job_id, state_count)
+    limit_disks(world, job_id, 2.5)
     world.queue.run_for(2)
     world.run_command(job_commands.resume_job, job_id)
+    world.run_until(lambda: world.coordinator.jobs[job_id].run)
+    assert list_pin_steps(world, job_id) == [4, 8, 12, 16, 20]
+
+
+def test_a_start_on_a_disk_that_is_short_for_a_while_deletes_no_kept_step():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
+    hold_job(world, job_id)
+    disks = limit_disks(world, job_id, 5.5)
+    world.queue.run_for(2)
+    world.run_command(job_commands.resume_job, job_id)
+    world.queue.run_for(RELEASE_PERIODS * world.timeouts.exclusion_seconds - 2)
+    for disk in disks:
+        disk.capacity_bytes = 100 * STATE_BYTES
     world.run_until(lambda: world.coordinator.jobs[job_id].run)
     assert list_pin_steps(world, job_id) == [4, 8, 12, 16, 20]
 

@@ -7,6 +7,7 @@ from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import StoredStep
 from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.disk_account import DiskAccount
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
@@ -57,7 +58,9 @@ class ClosedLoop:
             add_blob=hash_bytes,
             update=lambda **_: None,
         )
-        self.plans = PlanSelector(JobContext("job", self, Timeouts(), self.membership, writer))
+        disks = DiskAccount(self, Timeouts(), self.membership)
+        context = JobContext("job", self, Timeouts(), self.membership, writer, disks)
+        self.plans = PlanSelector(context)
         self.plans.find_plan(self.cluster, False)
         self._answer_requests()
         self._start_run()

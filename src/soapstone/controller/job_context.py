@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from itertools import count
 
 from soapstone.controller.environment import Environment
+from soapstone.controller.nodes.disk_account import DiskAccount
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.timeouts import Timeouts
@@ -13,7 +14,7 @@ from soapstone.protocol.events import EventKind
 
 @dataclass(frozen=True)
 class JobContext:
-    """The controller's environment and membership, and the writer of the job's record.
+    """The controller's environment, membership and `disks`, and the writer of the job's record.
 
     `copy_ids` numbers the copies and backups of all jobs during one term.
     A job that `is_sealed` is of an earlier timeline: it never trains, and keeps all its files.
@@ -24,6 +25,7 @@ class JobContext:
     timeouts: Timeouts
     membership: Membership
     writer: RecordWriter
+    disks: DiskAccount
     copy_ids: Iterator[int] = field(default_factory=count)
     is_sealed: bool = False
 

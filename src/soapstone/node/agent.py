@@ -196,6 +196,7 @@ class _Agent:
                 job_ids=store.list_job_ids(),
                 has_legacy_jobs=bool(self._legacy_files.jobs),
                 free_disk_bytes=store.disk.free_bytes,
+                device_number=store.disk.device_number,
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_cluster_file=self._cluster_file.is_stored,
                 has_other_secret=self._cluster_file.has_other_secret,

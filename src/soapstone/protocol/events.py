@@ -34,6 +34,7 @@ WarningKind = Literal[
     "paused",
     "loss_spike",
     "backup_skipped",
+    "step_released",
 ]
 ErrorKind = Literal[
     "node_lost",

@@ -412,7 +412,7 @@ class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The steps between kept steps. Default: a quarter of the job, but at least 100."""
     keep_latest: NonNegativeInt | None = None
     """How many of those are kept, at most 64. Default: 3, or 64 with `keep_every`, but fewer while
-    disk space is short."""
+    disk space is short. A value that you set is always kept."""
     backup_url: Text | None = None
     """A directory or URL for backups."""
     backup_every: PositiveInt | None = None

@@ -93,6 +93,7 @@ class Disk:
         with suppress(OSError):
             self.abandoned_paths = list(self._temporary_directory.iterdir())
         self.total_bytes, _, self.free_bytes = shutil.disk_usage(directory)
+        self.device_number = directory.stat().st_dev
         self.transferred_bytes = 0
         self.filled_at = -math.inf
         self.read_error: str | None = None

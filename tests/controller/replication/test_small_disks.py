@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.partners import PartnerSelector
+from soapstone.controller.nodes.disk_account import DiskAccount
 from soapstone.controller.nodes.membership import Member
+from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
 from soapstone.protocol.versions import VERSIONS
 from tests.support.simulation.training import build_job
@@ -45,9 +47,9 @@ def test_each_disk_holds_its_own_share_and_its_partners(sizes):
         state_bytes=sum(sizes),
         step_seconds=1.0,
     )
-    partners = PartnerSelector(SimpleNamespace(membership=membership)).select_partners(
-        build_job(), outline, ()
-    )
+    disks = DiskAccount(SimpleNamespace(), Timeouts(), membership)
+    context = SimpleNamespace(job_id="job", membership=membership, disks=disks)
+    partners = PartnerSelector(context).select_partners(build_job(), outline, ())
     shares = dict(zip(known, sizes, strict=True))
     loads = Counter(shares)
     for owner, partner in partners.items():

@@ -28,22 +28,28 @@ class LimitedDisk:
         self._send = agent.send
         self._receive = agent.receive
         self._partial_results = {}
-        self._incoming_counts = {}
+        self._incoming_bytes = {}
         agent.send = self._send_message
         agent.receive = self._receive_message
 
-    def count_free_bytes(self):
+    def get_chunk_bytes(self, job_id):
+        return CHUNK_BYTES
+
+    def count_stored_bytes(self, job_id):
         """Count each chunk once, because only a simulated store copies those that it has."""
-        segments = self._disk.segments[self._job_id]
+        segments = self._disk.segments[job_id]
         chunk_count = len({(item.key, number) for item in segments for number in segments[item]})
-        return int(self.capacity_bytes - chunk_count * CHUNK_BYTES)
+        return chunk_count * self.get_chunk_bytes(job_id)
+
+    def count_free_bytes(self):
+        return int(self.capacity_bytes - self.count_stored_bytes(self._job_id))
 
     def _send_message(self, message):
         if isinstance(message, messages.Heartbeat):
             error = os.strerror(errno.ENOSPC) if self.is_full else None
             message = replace(message, free_disk_bytes=self.count_free_bytes(), store_error=error)
         elif isinstance(message, messages.CopyFinished):
-            self._incoming_counts.pop(message.copy_id, None)
+            self._incoming_bytes.pop(message.copy_id, None)
             if (chunks := self._partial_results.pop(message.copy_id, None)) is not None:
                 message = replace(message, error="no space", stored_chunks=chunks)
         self._send(message)
@@ -52,10 +58,12 @@ class LimitedDisk:
         if isinstance(message, messages.CopyChunks):
             source = message.source
             numbers = {n for shard in source.shards for n in iterate_chunks(shard.chunks)}
-            new = sorted(numbers.difference(self._disk.list_valid_chunks(self._job_id, source.key)))
-            spare_count = int((self.count_free_bytes() - message.reserved_bytes) // CHUNK_BYTES)
-            count = min(len(new), max(0, spare_count - sum(self._incoming_counts.values())))
-            self._incoming_counts[message.copy_id] = count
+            new = sorted(numbers - self._disk.list_valid_chunks(source.job_id, source.key))
+            chunk_bytes = self.get_chunk_bytes(source.job_id)
+            taken_bytes = message.reserved_bytes + sum(self._incoming_bytes.values())
+            spare_count = int((self.count_free_bytes() - taken_bytes) / chunk_bytes + 1e-6)
+            count = min(len(new), max(0, spare_count))
+            self._incoming_bytes[message.copy_id] = count * chunk_bytes
             if skipped := build_ranges(new[count:]):
                 self._partial_results[message.copy_id] = build_ranges(numbers - set(new[count:]))
                 shards = [

@@ -90,7 +90,7 @@ def plan_job(request, generator):
             for index in range(len(names))
         ),
         chunk_count=CHUNK_COUNT,
-        state_bytes=1000,
+        state_bytes=job.model.config.get("state_bytes", 1000),
         log_bytes=job.model.config.get("log_bytes", 0),
         step_seconds=4 / len(names),
         running_step_seconds=100.0 if is_eviction else None,

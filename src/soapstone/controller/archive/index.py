@@ -19,6 +19,7 @@ class ArchiveIndex:
     def __init__(self) -> None:
         self.entries: dict[str, ArchiveEntry] = {}
         self.job_ids_by_holder: dict[str, set[str]] = defaultdict(set)
+        self.optional_bytes: dict[str, int] = {}  # By job id, for the entries that have any.
         self.cursor = ""
         self.is_complete = True
         self._listed: list[ArchiveEntry] = []
@@ -31,6 +32,8 @@ class ArchiveIndex:
         if entry.state is not None:
             insort(self._listed, entry, key=_get_sort_key)
             insort(self._end_keys, entry.get_end_key())
+        if entry.optional_bytes:
+            self.optional_bytes[entry.job_id] = entry.optional_bytes
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].add(entry.job_id)
@@ -42,6 +45,7 @@ class ArchiveIndex:
         if entry.state is not None:
             del self._listed[bisect_left(self._listed, entry.sort_key, key=_get_sort_key)]
             del self._end_keys[bisect_left(self._end_keys, entry.get_end_key())]
+        self.optional_bytes.pop(job_id, None)
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].discard(job_id)

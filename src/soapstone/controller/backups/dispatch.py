@@ -316,7 +316,7 @@ class Backups:
         failure_count = self._failure_count + visibility.failure_count
         if failure_count == 0:  # Chunks that were missing have returned.
             self.error = None
-        step_bytes = context.membership.sum_step_bytes()
+        count_step_bytes = context.disks.count_reserved_bytes
         self._is_check_only = bool(checking_hosts)
         if checking_hosts:
             members = self._list_writers(url, checking_hosts)
@@ -328,7 +328,7 @@ class Backups:
             members.sort(
                 key=lambda member: (
                     member.heartbeat.free_disk_bytes
-                    < state_bytes + RESERVED_STEP_COUNT * step_bytes[member.disk_name]
+                    < state_bytes + RESERVED_STEP_COUNT * count_step_bytes(member.disk_name)
                 )
             )
         placement = survey.get_placement(checkpoint)
@@ -358,7 +358,7 @@ class Backups:
             ancestors=extend_ancestors(record, pin.stored.step, context.membership.cluster_id),
             account_id=record.account_id,
             checked_steps=(*self._checked_steps, *own_steps),
-            reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],
+            reserved_bytes=RESERVED_STEP_COUNT * count_step_bytes(writer.disk_name),
             timeout_seconds=timeout_seconds,
             is_check_only=self._is_check_only,
             writer_nodes=list_node_ids(writer.node.host, context.membership),
@@ -382,7 +382,7 @@ class Backups:
         context = self._context
         if (sizing := context.writer.desired.sizing) is not None:
             return sizing.state_bytes
-        return sum(context.membership.step_bytes.get(context.job_id, {}).values()) // COPY_COUNT
+        return sum(context.disks.get_holder_bytes(context.job_id).values()) // COPY_COUNT
 
     def _build_step_url(self, backup_url: str, step: int) -> str:
         return f"{backup_url}/{self._context.job_id}/step-{step}"

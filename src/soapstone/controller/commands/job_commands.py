@@ -138,7 +138,7 @@ def check_limits(
         if state in FINAL_STATES and not (state == "failed" and has_new_skips):
             return
         others = (other for other in coordinator.jobs.values() if other is not machine)
-        admission.check_disk_growth(machine, job, others, coordinator.membership.list_writable())
+        admission.check_disk_growth(machine, job, others)
     _check_quotas(coordinator, job_id, job, user, sizing)
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.coordination import draining
 from soapstone.controller.coordination.departures import release_leaving_nodes
+from soapstone.controller.coordination.disk_relief import DiskRelief
 from soapstone.controller.coordination.origins import load_parent, release_origins
 from soapstone.controller.coordination.succession import Succession
 from soapstone.controller.environment import (
@@ -78,7 +79,7 @@ class Coordinator:
         self.table = JobTable(name, environment, timeouts, membership, timeline)
         self.jobs = self.table.jobs
         self.deleted = self.table.deleted
-        self.queue = JobQueue(environment, membership, network, registry)
+        self.queue = JobQueue(environment, membership, self.table.disks, network, registry)
         self.archive = Archiver(environment, timeouts, membership, self.table)
         self.succession = Succession(self.table, self.archive, self.queue)
         self.verdicts = VerdictTracker(environment, self.table, self.archive, self.queue)
@@ -86,6 +87,7 @@ class Coordinator:
             environment, membership, self.table, self.queue, self.verdicts
         )
         self._link_survey = LinkSurvey(environment, timeouts, membership)
+        self._disk_relief = DiskRelief(environment, timeouts, membership, self.table, self.archive)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self.task_errors: dict[str, str] = {}  # The last one of each task of `advance`.
         self._log_id = log_id
@@ -331,6 +333,8 @@ class Coordinator:
                     job.advance()
             self.verdicts.update_job(job)
             job.writer.flush()
+        with self._isolate_task("the search for disk space"):
+            self._disk_relief.advance()
         with self._isolate_task("the archive"):
             self.archive.advance(jobs)
         self._running_jobs = [job for job in jobs if job.run is not None]

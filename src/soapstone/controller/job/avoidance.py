@@ -41,7 +41,7 @@ class Avoidance:
         self._slow_nodes: dict[str, Delay] = {}  # Those of `_ends_at` that have had no fault.
 
     def list_avoided(self) -> list[str]:
-        """Return the avoided workers: the unlinked ones, and then the most recently blamed first.
+        """Return the avoided workers: unlinked, most recently blamed, and then short of space.
 
         Slow disks and links are used again while the copies need their hosts or racks.
         """
@@ -186,7 +186,8 @@ class Avoidance:
         now = self._context.environment.get_time()
         periods = reversed(self._ends_at.items())
         blamed = (name for name, ends_at in periods if now < ends_at)
-        return list(dict.fromkeys((*self.unlinked_names, *blamed)))
+        short_names = self._context.disks.list_avoided_nodes(self._context.job_id)
+        return list(dict.fromkeys((*self.unlinked_names, *blamed, *short_names)))
 
     def _keeps_redundancy(self, omitted_names: Collection[str]) -> bool:
         """Return whether copies span as many hosts and racks without `omitted_names`."""

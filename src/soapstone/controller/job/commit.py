@@ -1,10 +1,12 @@
 """Commits a stored step to the record, with the pins and the backup that are due."""
 
-from collections.abc import Set
+from collections.abc import Callable, Set
+from functools import partial
 
 from soapstone.controller.backups.backup_schedule import schedule_backup
 from soapstone.controller.backups.dispatch import Backups
 from soapstone.controller.job import loss_spikes
+from soapstone.controller.job.disk_space import DiskSpace
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, StoredStep
@@ -30,6 +32,7 @@ class Committer:
         context: JobContext,
         specifications: SpecificationCache,
         replicas: Replicas,
+        space: DiskSpace,
         plans: PlanSelector,
         backups: Backups,
         participation: Participation,
@@ -37,6 +40,7 @@ class Committer:
         self._context = context
         self._specifications = specifications
         self._replicas = replicas
+        self._space = space
         self._plans = plans
         self._backups = backups
         self._participation = participation
@@ -50,14 +54,16 @@ class Committer:
         is_due |= loss_spikes.is_recent_step_due(context.writer.desired, step.seconds)
         pins = context.writer.desired.pins
         is_due |= loss_spikes.observe_loss(job, context.writer.desired, stored).pins != pins
-        has_disk = is_due and _has_disk(context, self._replicas, run)
+        has_disk = is_due and self._space.can_keep_step(run)
         commit_step(
             context,
             job,
             stored,
             has_disk,
             self._backups.list_dispensable_keys(self._replicas.survey),
+            partial(self._space.can_replace_step, run),
         )
+        self._space.observe_commit(run, stored.checkpoint.key, pins)
         self._record_workers(run, step, stored.checkpoint.row)
         if not step.metrics.is_skipped:
             run.throughput.add_step(step.seconds, step.metrics.target_tokens)
@@ -94,27 +100,6 @@ def find_end(record: JobRecord, job: Job) -> Restart | None:
     return None
 
 
-def _has_disk(context: JobContext, replicas: Replicas, run: Run) -> bool:
-    """Return whether the holders of `run` have the disk space to keep another step.
-
-    Heartbeats may not yet count the steps that were pinned since `silence_seconds` before the
-    oldest heartbeat, so their space is subtracted.
-    """
-    holders = [context.membership.members[name] for name in run.holdings]
-    now = context.environment.get_unix_time()
-    heartbeat_age = context.environment.get_time() - min(item.heartbeat_at for item in holders)
-    max_age = heartbeat_age + context.timeouts.silence_seconds
-    recent_steps = {
-        pin.stored.step
-        for pin in context.writer.desired.pins
-        if abs(now - pin.stored.checkpoint.row.committed_at) < max_age
-    }
-    reserved_bytes = replicas.count_other_jobs_bytes({member.disk_name for member in holders})
-    return retention.has_disk_for_checkpoint(
-        holders, run.outline.state_bytes, len(recent_steps), reserved_bytes
-    )
-
-
 def build_checkpoint(
     context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep
 ) -> StoredCheckpoint:
@@ -142,7 +127,8 @@ def commit_step(
     job: Job,
     latest: StoredCheckpoint,
     has_disk: bool,
-    dispensable_keys: Set[StateKey] = frozenset(),
+    dispensable_keys: Set[StateKey],
+    can_replace: Callable[[StoredCheckpoint], bool],
 ) -> None:
     """Store `latest` in the record, with its history row, and keep it if it is due."""
     writer = context.writer
@@ -151,7 +137,7 @@ def commit_step(
         record = loss_spikes.decline_further_step(writer.desired, record)
     pins = loss_spikes.keep_recent_step(job, record, latest, has_disk)
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
-        pins = retention.keep_checkpoint(job, pins, latest, has_disk)
+        pins = retention.keep_checkpoint(job, pins, latest, has_disk, can_replace)
     if latest.step in job.checkpoint.keep_steps and latest.step < job.last_step:
         pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds

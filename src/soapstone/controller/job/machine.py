@@ -8,6 +8,7 @@ from typing import assert_never
 from soapstone.controller.backups.dispatch import Backups
 from soapstone.controller.job.adoption import Adoption, may_adopt_run, may_inherit_workers
 from soapstone.controller.job.commit import Committer, find_end
+from soapstone.controller.job.disk_space import DiskSpace
 from soapstone.controller.job.execution import Execution
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
@@ -33,7 +34,6 @@ from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.records.participation import Participation
 from soapstone.controller.records.specification import SpecificationCache
-from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.retention import (
     PinTimers,
@@ -41,9 +41,10 @@ from soapstone.controller.replication.retention import (
     count_next_step_bytes,
     find_backup_pin,
 )
+from soapstone.controller.replication.step_handover import HandoverState
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
-from soapstone.protocol.checkpoint import Placement
+from soapstone.protocol.checkpoint import Placement, StateKey
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.spec.job import Job
 
@@ -74,15 +75,15 @@ class JobMachine:
         context: JobContext,
         controller: str,
         get_job: Callable[[str], StoredJob | None],
-        paused_steps: PausedSteps,
     ) -> None:
         self.context = context
         self.writer = context.writer
         self.created_at = context.environment.get_time()
         self._execution = Execution(get_initial_phase(self.record))
         self.moved_bytes = 0
-        self.replicas = Replicas(context, self._count_reserved_bytes, paused_steps)
+        self.replicas = Replicas(context, self._count_reserved_bytes)
         self.plans = PlanSelector(context)
+        self.space = DiskSpace(context, self.replicas, self.plans)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()
         self.policy = FaultPolicy(context)
@@ -108,12 +109,19 @@ class JobMachine:
             self.recomputer,
         )
         self._startup = Startup(
-            context, self.specifications, self.replicas, self.plans, self.policy, self.queue_view
+            context,
+            self.specifications,
+            self.replicas,
+            self.space,
+            self.plans,
+            self.policy,
+            self.queue_view,
         )
         self._committer = Committer(
             context,
             self.specifications,
             self.replicas,
+            self.space,
             self.plans,
             self.backups,
             self.participation,
@@ -305,6 +313,7 @@ class JobMachine:
         self._execution.phase = get_initial_phase(self.record)
         if not self.is_active:
             self.policy.forget_silences()
+            self.context.disks.forget_job(self.record.job_id)
             self.plans.cancel_requests()
 
     def apply_restart(self, restart: Restart | None) -> None:
@@ -605,12 +614,24 @@ class JobMachine:
         if any(name in run.outline.nodes for name in self.context.membership.quarantines):
             return  # The node's suspect steps end with the last commit.
         step = self._stored_step
+        if step is not None and not self._hand_over_step(run):
+            return
         if step is not None and self.adoption is not None:
             step = self.adoption.verify_step(run, step, self.replicas.survey)
         if step is not None:
             self._stored_step = None
             self._execution.adoption = None
             self.apply_restart(self._complete_step(run, step))
+
+    def _hand_over_step(self, run: Run) -> bool:
+        """Return whether staying hosts have the stored step, and restart if they cannot get it."""
+        state = self.replicas.handover.advance(
+            StateKey(run.step + 1, run.generation), run.placement
+        )
+        run.note_progress()
+        if state is HandoverState.FAILED:
+            self.restart("starting", "the holders of its step are shutting down")
+        return state is HandoverState.DONE
 
     def _complete_step(self, run: Run, step: StoredStep) -> Restart | None:
         """Commit `step`, or compare a recomputed one. Return the restart that is due after it."""
@@ -627,7 +648,8 @@ class JobMachine:
         self._committer.commit_step(run, step)
         self.show_state("running", None)
         step_count = self.job.last_step - step.metrics.step
-        return find_end(self.record, self.job) or self._moves.find_move(run, step_count)
+        restart = find_end(self.record, self.job) or self.space.find_restart()
+        return restart or self._moves.find_move(run, step_count)
 
     def _supervise_run(self) -> None:
         run = self.run
@@ -655,6 +677,7 @@ class JobMachine:
         reaction = self.policy.add_fault(fault, step + 1, self.run.nodes if self.run else ())
         if fault.rule.keeps_workers:
             self.plans.losses.add_loss(self.context.environment.get_time())
+        self.space.add_fault(fault)
         if fault.kind == "memory":
             self.plans.handle_exceeded_memory(fault.suspects)
         if reaction.stop_reason is not None:

@@ -1,6 +1,7 @@
 """Chooses the second holders of a job's runs, and notices when better ones become available."""
 
 from collections.abc import Collection, Mapping
+from functools import partial
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job_context import JobContext
@@ -38,8 +39,9 @@ class PartnerSelector:
         sizes = outline.owned_bytes or tuple(map(count_chunks, outline.owned_chunks))
         scale = count_copy_peak_bytes(job, outline) / max(1, sum(sizes))
         shares = {name: int(scale * size) for name, size in zip(outline.nodes, sizes, strict=True)}
+        get_runs = partial(self._context.disks.get_other_runs, job_id=self._context.job_id)
         for candidates in (preferred, writable):
-            if partners := choose_partners(owners, candidates, self.current, share_bytes):
+            if partners := choose_partners(owners, candidates, self.current, share_bytes, get_runs):
                 return fit_partners(partners, shares, membership.known, candidates)
         return None
 

@@ -6,11 +6,12 @@ from dataclasses import dataclass
 import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline
+from soapstone.controller.job.disk_space import DiskSpace
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, Start
 from soapstone.controller.job_context import JobContext
-from soapstone.controller.nodes.membership import abbreviate_list
+from soapstone.controller.nodes.membership import Member, abbreviate_list
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, split_placement
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.survey import Survey
@@ -58,6 +59,7 @@ class StartAttempt:
     context: JobContext
     job: Job
     replicas: Replicas
+    space: DiskSpace
     source: Source | None
     partners: PartnerSelector
     avoided_nodes: frozenset[str]
@@ -98,22 +100,28 @@ class StartAttempt:
 
     def _check_nodes(self) -> BlockedReason | None:
         membership = self.context.membership
-        host_count = count_hosts(member.node for member in membership.list_writable())
-        usable = membership.list_usable()
+        reason = self._explain_too_few(membership.list_writable())
+        if reason is None:
+            return None if self.cluster.nodes else self.waiting
+        failure = self.plans.unfit_sets.failure
+        if failure and reason == failure.reason and self._is_final(len(membership.list_usable())):
+            return BlockedReason("failed", reason, is_input_error=True)
+        self.space.request_full_disks(
+            self.job.resources, lambda members: self._explain_too_few(members) is None
+        )
+        return self._wait_for_nodes(reason)
+
+    def _explain_too_few(self, writable: Sequence[Member]) -> str | None:
+        """Return why the job cannot run if only `writable` can store chunks, or None."""
+        host_count = count_hosts(member.node for member in writable)
+        usable = [member.node for member in writable if not member.is_draining]
         min_nodes = self.job.resources.min_nodes or 1
         if host_count < COPY_COUNT:
-            reason = f"each step is stored on {COPY_COUNT} hosts, but {host_count} can store"
-        elif len(usable) < min_nodes:
-            reason = f"{len(usable)} nodes can compute, but the job needs {min_nodes}"
-        elif (failure := self.plans.unfit_sets.failure) and not self._may_fit(usable):
-            if self._is_final(len(usable)):
-                return BlockedReason("failed", failure.reason, is_input_error=True)
-            reason = failure.reason
-        elif not self.cluster.nodes:
-            return self.waiting
-        else:
-            return None
-        return self._wait_for_nodes(reason)
+            return f"each step is stored on {COPY_COUNT} hosts, but {host_count} can store"
+        if len(usable) < min_nodes:
+            return f"{len(usable)} nodes can compute, but the job needs {min_nodes}"
+        failure = self.plans.unfit_sets.failure
+        return failure.reason if failure and not self._may_fit(usable) else None
 
     def _explain_plan_failure(self, failure: PlanFailure) -> BlockedReason:
         """Return "failed" if the planner has failed, and "queued" if no plan fits the offer.
@@ -154,10 +162,8 @@ class StartAttempt:
                 return BlockedReason("paused", _describe_unanswered(survey.unanswered))
             return None
         run = Run(self.context, survey.generation, outline, partners)
-        if not self.replicas.repair.is_free_space_known(run.holdings):
-            return BlockedReason("starting", "waiting for copies that take the next step's space")
-        if not self.replicas.trimming.free_disk_space(run.placement, run.step_bytes):
-            return BlockedReason("starting", "moving copies to free disk space for the next step")
+        if (outcome := self.space.check_run(run, self.job.resources)) is not None:
+            return BlockedReason(*outcome)
         return run, self._build_start(outline)
 
     def _build_start(self, outline: PlanOutline) -> Start:

@@ -131,7 +131,6 @@ class Run:
         self.step = start.step
         self.start_step = self.step
         self._start = start
-        self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
         writer = self._context.writer
         specification_id = writer.desired.specification_id
         encoded_job, reference = b"", None
@@ -165,12 +164,12 @@ class Run:
         self.is_running = True
         self.running_at = self._phase_started_at
         self.drained_at_start = frozenset()
-        self._context.membership.step_bytes[self._context.job_id] = self.step_bytes
+        self._context.disks.reserve_run(self._context.job_id, self.step_bytes)
         self._broadcast(messages.StepCommitted, step=step)
 
     def stop(self, is_restarting: bool, kept_nodes: Set[str]) -> None:
         """Kill the workers, except that those of `kept_nodes` stay for a restart."""
-        self._context.membership.step_bytes.pop(self._context.job_id, None)
+        self._context.disks.end_run(self._context.job_id)
         self.record_peak_memory()
         for is_kept in (False, True):
             message = messages.StopWorker(

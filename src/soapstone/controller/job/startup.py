@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from soapstone.controller.job.disk_space import DiskSpace
 from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.plans import PlanSelector
@@ -25,6 +26,7 @@ class Startup:
         context: JobContext,
         specifications: SpecificationCache,
         replicas: Replicas,
+        space: DiskSpace,
         plans: PlanSelector,
         policy: FaultPolicy,
         queue_view: QueueView,
@@ -34,6 +36,7 @@ class Startup:
         self._context = context
         self._specifications = specifications
         self._replicas = replicas
+        self._space = space
         self._plans = plans
         self._policy = policy
         self._queue_view = queue_view
@@ -60,6 +63,7 @@ class Startup:
             self._context,
             replace(job, start_step=start_step),  # Workers keep it, since it sets the sample order.
             self._replicas,
+            self._space,
             source,
             self.partners,
             frozenset(self._policy.avoidance.list_avoided_holders()),

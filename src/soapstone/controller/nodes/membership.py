@@ -38,6 +38,11 @@ def abbreviate_list(items: list[str]) -> str:
     return f"{text} and {surplus_count} more" if surplus_count > 0 else text
 
 
+def is_space_error(message: str) -> bool:
+    """Return whether `message` reports a full disk or an exceeded disk quota."""
+    return any(os.strerror(code) in message for code in (errno.ENOSPC, errno.EDQUOT))
+
+
 @dataclass
 class BackupLeader:
     """The node that leads a job's pending backups, whose writer other jobs' plans count."""
@@ -93,13 +98,12 @@ class Member:
     @property
     def disk_name(self) -> str:
         """The same for all members that share a disk. Loopback nodes are on one machine."""
-        return "" if self.node.loopback else self.node.host
+        return f"{'' if self.node.loopback else self.node.host}/{self.join.device_number}"
 
     @property
     def is_disk_full(self) -> bool:
         """Whether the node's store refuses writes for lack of disk space."""
-        error = self.heartbeat.store_error or ""
-        return any(os.strerror(code) in error for code in (errno.ENOSPC, errno.EDQUOT))
+        return is_space_error(self.heartbeat.store_error or "")
 
     @property
     def is_reliable_holder(self) -> bool:
@@ -147,8 +151,6 @@ class Membership:
         self.network_faults: list[tuple[tuple[str, ...], Collection[str]]] = []
         # By job and by node, how often the node's silence has interrupted the job's current step.
         self.silence_counts: dict[str, Counter[str]] = {}
-        # By running job and by holder, the disk space of one step.
-        self.step_bytes: dict[str, dict[str, int]] = {}
         self.backup_leaders = WeakValueDictionary[str, BackupLeader]()  # By job.
         # The nodes whose replicas the metadata log needs.
         self.needed_witnesses: frozenset[str] = frozenset()
@@ -376,14 +378,6 @@ class Membership:
     def has_working_store(self, name: str) -> bool:
         """Return whether node `name` is connected, and its store answers and reports no error."""
         return name in self.members and self.get_problem(name) is None
-
-    def sum_step_bytes(self) -> Counter[str]:
-        """Return, by `disk_name`, the space that one step of each running job takes."""
-        totals: Counter[str] = Counter()
-        for by_holder in self.step_bytes.values():
-            for name in by_holder.keys() & self.members.keys():
-                totals[self.members[name].disk_name] += by_holder[name]
-        return totals
 
     def list_writable(self) -> list[Member]:
         """Return the members that can store chunks, by name. Drained ones can, leaving ones not."""

@@ -2,8 +2,10 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from functools import partial
 from itertools import chain, combinations, pairwise
 
+from soapstone.controller.nodes.disk_account import OtherRuns
 from soapstone.controller.nodes.membership import Member
 from soapstone.protocol.checkpoint import ChunkShard, Placement
 from soapstone.protocol.ranges import (
@@ -22,6 +24,9 @@ SPARE_DISK_FRACTION = 0.1
 AMPLE_DISK_FRACTION = 0.5
 MARGIN_DISK_FRACTION = 0.02
 MAX_MARGIN_BYTES = 64 * 2**20
+
+# Takes a node and its load, and returns the sort keys that go before and after its rack.
+RankTarget = Callable[[Member, int], tuple[tuple[bool, ...], tuple[int, ...]]]
 
 
 def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Placement:
@@ -94,6 +99,7 @@ def choose_partners(
     candidates: Sequence[Member],
     previous: Mapping[str, str] = {},
     share_bytes: int = 0,
+    get_other_runs: Callable[[Member], OtherRuns] = lambda member: OtherRuns(),
 ) -> dict[str, str] | None:
     """Return the second holder for each owner, or None if an owner has none on another host.
 
@@ -105,9 +111,21 @@ def choose_partners(
 
     One owner's chunks take `share_bytes`. A disk that is too small for them is chosen last, and
     before it one without free space for the shares that it did not hold under `previous`.
+    Among equal nodes outside the pairs, the one that stores the least for other runs is chosen.
     """
     previous_loads = Counter([*previous, *previous.values()])
     racks = {member.node.rack for member in candidates if not member.is_draining}
+
+    def rank_target(member: Member, load: int) -> tuple[tuple[bool, ...], tuple[int, ...]]:
+        others = get_other_runs(member)
+        new_bytes = (load + 1 - previous_loads[member.node.name]) * share_bytes
+        required_bytes = new_bytes + others.reserved_bytes + count_margin_bytes(member.node)
+        is_too_small = (load + 1) * share_bytes > member.node.disk_bytes
+        lacks_space = member.heartbeat.free_disk_bytes < required_bytes
+        # A previous partner has the job's chains, so it stays unless another node is far better.
+        written_bytes = others.written_bytes // (1 + previous_loads[member.node.name])
+        is_new = member.node.name not in previous_loads
+        return (is_too_small, member.is_draining, lacks_space), (load, written_bytes, is_new)
 
     def are_separate(first: Node, second: Node) -> bool:
         return first.host != second.host and (len(racks) < 2 or first.rack != second.rack)
@@ -125,7 +143,7 @@ def choose_partners(
     while True:
         kept = {name: previous[name] for pair in pairs[dissolved_count:] for name in pair}
         unpaired = [node for node in owners if node.name not in kept]
-        partners = _pair_owners(unpaired, candidates, are_separate, share_bytes, previous_loads)
+        partners = _pair_owners(unpaired, candidates, are_separate, rank_target)
         if not kept or (partners is not None and partners.keys() == set(partners.values())):
             return None if partners is None else kept | partners
         dissolved_count = 2 * dissolved_count or 1
@@ -135,8 +153,7 @@ def _pair_owners(
     owners: Sequence[Node],
     candidates: Sequence[Member],
     are_separate: Callable[[Node, Node], bool],
-    share_bytes: int,
-    previous_loads: Mapping[str, int],
+    rank_target: RankTarget,
 ) -> dict[str, str] | None:
     ordered = sorted(owners, key=lambda node: (node.rack or "", node.host, node.name))
     pairs = list(zip(ordered, ordered[(len(ordered) + 1) // 2 :], strict=False))
@@ -154,7 +171,7 @@ def _pair_owners(
             loads[owner.name] += 1
             continue
         linked = [member for member in candidates if member.reaches_any([owner.name])]
-        target = _choose_target([owner], linked, loads, share_bytes, previous_loads)
+        target = _choose_target([owner], linked, loads, rank_target)
         if target is None:
             return None
         partners[owner.name] = target.node.name
@@ -174,6 +191,7 @@ def plan_copies(
     A drained node gets a copy only if fewer than two staying hosts would have one otherwise.
     """
     loads = count_loads(placement)
+    rank_target = partial(_rank_copy_target, contended_names=contended_names)
     copies = defaultdict(list)
     for shard in placement:
         holders = [members[name] for name in shard.holders]
@@ -183,10 +201,10 @@ def plan_copies(
         others = [member for member in candidates if member.node.name not in shard.holders]
         others = _select_best_linked(others, shard.holders)
         preferred = [member for member in others if member.is_reliable_holder]
-        target = _choose_target(reliable, preferred, loads, contended_names=contended_names)
+        target = _choose_target(reliable, preferred, loads, rank_target)
         nodes = [member.node for member in holders if not member.is_leaving]
         if target is None and count_hosts(nodes) < COPY_COUNT:
-            target = _choose_target(nodes, others, loads, contended_names=contended_names)
+            target = _choose_target(nodes, others, loads, rank_target)
         if target is not None:
             copies[target.node.name].append(shard)
             loads[target.node.name] += count_chunks(shard.chunks)
@@ -306,35 +324,26 @@ def count_loads(placement: Placement) -> Counter[str]:
     return loads
 
 
+def _rank_copy_target(
+    member: Member, load: int, contended_names: Container[str] = ()
+) -> tuple[tuple[bool, ...], tuple[int, ...]]:
+    lacks_space = member.heartbeat.free_disk_bytes < count_margin_bytes(member.node)
+    return (member.is_draining, lacks_space), (member.node.name in contended_names, load)
+
+
 def _choose_target(
     holders: Sequence[Node],
     candidates: Sequence[Member],
     loads: Counter[str],
-    load_bytes: int = 0,
-    stored_loads: Mapping[str, int] = {},
-    contended_names: Container[str] = (),
+    rank_target: RankTarget = _rank_copy_target,
 ) -> Member | None:
-    """Return the best of `candidates` for a further copy beside `holders`, or None.
-
-    One unit of `loads` takes `load_bytes` of disk space. `stored_loads` have taken theirs.
-    """
-
-    def lacks_free_space(member: Member) -> bool:
-        new_load = loads[member.node.name] + 1 - stored_loads.get(member.node.name, 0)
-        required_bytes = new_load * load_bytes + count_margin_bytes(member.node)
-        return member.heartbeat.free_disk_bytes < required_bytes
-
+    """Return the best of `candidates` for a further copy beside `holders`, or None."""
     hosts = {node.host for node in holders}
     racks = {node.rack for node in holders}
-    return min(
-        (member for member in candidates if member.node.host not in hosts),
-        key=lambda member: (
-            (loads[member.node.name] + 1) * load_bytes > member.node.disk_bytes,
-            member.is_draining,
-            lacks_free_space(member),
-            member.node.rack in racks,
-            member.node.name in contended_names,
-            loads[member.node.name],
-        ),
-        default=None,
-    )
+
+    def rank_member(member: Member) -> tuple[tuple[bool, ...], bool, tuple[int, ...]]:
+        problems, costs = rank_target(member, loads[member.node.name])
+        return problems, member.node.rack in racks, costs
+
+    others = (member for member in candidates if member.node.host not in hosts)
+    return min(others, key=rank_member, default=None)

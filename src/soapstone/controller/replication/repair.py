@@ -14,7 +14,6 @@ from soapstone.controller.replication.pairs import (
     may_keep_three_copies,
     plan_pair_copies,
 )
-from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     add_recorded_holders,
@@ -34,8 +33,9 @@ from soapstone.protocol.ranges import merge_ranges, subtract_ranges
 from soapstone.protocol.record import StoredCheckpoint
 
 SLOW_RATE_FRACTION = 0.1
-# If the source is the slow part, each further copy of a chunk only shares its rate.
 MAX_SLOW_COPY_COUNT = 2
+# A slow copy that keeps less of its rate beside a further one shares a bottleneck with that one.
+MIN_KEPT_RATE_FRACTION = 0.75
 
 
 class Transfer:
@@ -49,14 +49,19 @@ class Transfer:
         self._progressed_at = self._started_at = context.environment.get_time()
         self._first_progress_count = self._progress_count
 
-    def is_slow(self) -> bool:
-        """Return whether the target's store has worked far below its profile since the start."""
+    def measure_rate(self) -> float | None:
+        """Return the bytes a second of the target's store since the start, if it is known."""
         member = self._context.membership.members[self.target]
         seconds = member.heartbeat_at - self._started_at
         byte_count = member.heartbeat.store_progress_count - self._first_progress_count
-        expected_rate = min(1e6 * member.node.disk_write_mb_s, 1e9 / 8 * member.node.network_gbit_s)
-        is_measured = seconds >= self._context.timeouts.repair_seconds
-        return is_measured and byte_count < SLOW_RATE_FRACTION * expected_rate * seconds
+        return byte_count / seconds if seconds >= self._context.timeouts.repair_seconds else None
+
+    def is_slow(self) -> bool:
+        """Return whether the target's store has worked far below its profile since the start."""
+        node = self._context.membership.members[self.target].node
+        expected_rate = min(1e6 * node.disk_write_mb_s, 1e9 / 8 * node.network_gbit_s)
+        rate = self.measure_rate()
+        return rate is not None and rate < SLOW_RATE_FRACTION * expected_rate
 
     def has_stalled(self) -> bool:
         """Return whether the target's store has made no progress for `timeout_seconds`."""
@@ -77,6 +82,17 @@ class Copy(NamedTuple):
     reserved_bytes: int
 
 
+class SlowCopy(NamedTuple):
+    """A copy had the `rate` when it was found slow, and `later` measures it from then on."""
+
+    rate: float
+    later: Transfer
+
+    def has_kept_rate(self) -> bool:
+        """Return whether the copies that have started since then have not slowed this one."""
+        return (self.later.measure_rate() or 0.0) >= MIN_KEPT_RATE_FRACTION * self.rate
+
+
 def start_copy(
     context: JobContext,
     survey: Survey,
@@ -84,8 +100,14 @@ def start_copy(
     key: StateKey,
     shards: Sequence[ChunkShard],
     reserved_bytes: int = 0,
+    is_reversed: bool = False,
 ) -> Copy:
-    """Have node `target` verify the chunks of `shards` that it holds, and copy the others."""
+    """Have node `target` verify the chunks of `shards` that it holds, and copy the others.
+
+    A copy that `is_reversed` begins with the last chunk, and with the last holder.
+    """
+    holder_order = -1 if is_reversed else 1
+    shards = [ChunkShard(shard.chunks, shard.holders[::holder_order]) for shard in shards]
     message = CopyChunks(
         job_id=context.job_id,
         generation=survey.generation,
@@ -93,6 +115,7 @@ def start_copy(
         source=survey.build_location(key, shards, target),
         reserved_bytes=reserved_bytes,
         checks_replay=key in survey.failed_replays,
+        is_reversed=is_reversed,
     )
     context.environment.send([target], message)
     chunks = merge_ranges(span for shard in shards for span in shard.chunks)
@@ -107,7 +130,8 @@ class CopyRepair:
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     What fits nowhere else takes the reserved space, unless the job is about to need it.
     The space for the step of another, paused job is taken last, unless that adds a rack.
-    While a node is leaving, no round waits for a slow copy, and other targets get its chunks too.
+    While a node is leaving, no round waits for a slow copy, and a further one reads from the other
+    holder in reverse. Even on one link, the two have every chunk no later than one alone would.
     With no copy missing, the newest kept step gets third copies as `pairs` describes.
     `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
     """
@@ -117,13 +141,11 @@ class CopyRepair:
         context: JobContext,
         survey: Survey,
         count_reserved_bytes: Callable[[Member], int],
-        paused_steps: PausedSteps,
         reserve_taken_at: dict[str, float],
     ) -> None:
         self._context = context
         self._survey = survey
         self._count_own_reserved_bytes = count_reserved_bytes
-        self._paused_steps = paused_steps
         self._contended_targets: set[str] = set()  # No room beside another, paused job's step.
         self._first_attempt_ids: set[int] = set()  # The running copies that reserve such a step.
         self._full_targets: set[str] = set()
@@ -131,7 +153,7 @@ class CopyRepair:
         self._failed_targets: set[str] = set()
         self._full_until = 0.0
         self._copies: dict[int, Copy] = {}
-        self._slow_ids: set[int] = set()
+        self._slow_copies: dict[int, SlowCopy] = {}
         self._checked_versions: tuple[object, ...] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
@@ -168,17 +190,19 @@ class CopyRepair:
         self._expire_full_targets()
         self._find_slow_copies()
         versions = self._get_versions()
-        is_round_running = len(self._copies) > len(self._slow_ids)
+        is_round_running = len(self._copies) > len(self._slow_copies)
         if is_round_running or versions == self._checked_versions or not self._survey.is_complete:
             return
-        busy_nodes = busy_nodes | {copy.transfer.target for copy in self._copies.values()}
+        slow_targets = {copy.transfer.target for copy in self._copies.values()} - busy_nodes
+        busy_nodes = busy_nodes | slow_targets
         if self._context.environment.get_time() < self._retry_at:
             return
         self._checked_versions = versions
-        self._first_attempt_ids &= self._slow_ids
+        self._first_attempt_ids &= self._slow_copies.keys()
         checkpoints = self._context.writer.desired.list_checkpoints()
         for stored in checkpoints:
-            self._start_copies(stored, busy_nodes)
+            if not self._start_copies(stored, busy_nodes) and slow_targets:
+                self._repeat_slow_copies(stored, slow_targets)
             has_new_holders = stored.checkpoint.key in self._copied_keys
             if has_new_holders or self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
                 self._record_placement(stored)
@@ -231,14 +255,29 @@ class CopyRepair:
         placement_id = record.latest.placement_id if record.latest and kept_steps else None
         return self._survey.version, self._context.membership.version, kept_steps, placement_id
 
-    def _start_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> None:
+    def _start_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> bool:
+        """Return whether a node outside `busy_nodes` is to get a missing copy of `stored`."""
         members = self._context.membership.list_writable()
         writable = [member for member in members if member.node.name not in busy_nodes]
         preferred = [member for member in writable if member.node.name not in self._failed_targets]
-        if self._copy_to_targets(stored, preferred) or not self._failed_targets:
-            return
-        if self._copy_to_targets(stored, writable):
+        if self._copy_to_targets(stored, preferred):
+            return True
+        if is_started := bool(self._failed_targets) and self._copy_to_targets(stored, writable):
             self._failed_targets = set()
+        return is_started
+
+    def _repeat_slow_copies(self, stored: StoredCheckpoint, targets: Container[str]) -> None:
+        """Have the `targets` of slow copies from leaving nodes also read from another holder."""
+        membership = self._context.membership
+        shards = tuple(
+            shard
+            for shard in self._survey.get_placement(stored.checkpoint)
+            if len(shard.holders) > 1 and not membership.leaving.isdisjoint(shard.holders)
+            if len(self._list_slow_copies(Holding(stored.checkpoint.key, shard.chunks))) == 1
+        )
+        candidates = [item for item in membership.list_writable() if item.node.name in targets]
+        copies = plan_copies(shards, membership.members, candidates)
+        self._send_copies(stored, copies, self._count_reserved_bytes)
 
     def _copy_to_targets(self, stored: StoredCheckpoint, targets: Sequence[Member]) -> bool:
         """Return whether any of `targets` is to get a missing copy of `stored`."""
@@ -278,7 +317,7 @@ class CopyRepair:
         own_bytes = self._count_own_reserved_bytes(target)
         if self._is_job_running():
             return own_bytes
-        return own_bytes + self._context.membership.sum_step_bytes()[target.disk_name]
+        return own_bytes + self._context.disks.count_reserved_bytes(target.disk_name)
 
     def _is_job_running(self) -> bool:
         return self._context.writer.desired.state in ("starting", "running")
@@ -304,10 +343,7 @@ class CopyRepair:
             self._send_copies(stored, copies, self._count_third_copy_reserve)
             return
         # It may take the space of the job's own next step, since `Trimming` frees that for a run.
-        step_bytes = membership.sum_step_bytes()
-        self._send_copies(
-            stored, copies, lambda m: max(step_bytes[m.disk_name], count_spare_bytes(m.node))
-        )
+        self._send_copies(stored, copies, partial(self._count_third_copy_reserve, step_count=0))
         self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
 
     def _start_pair_copies(self, excluded: set[str]) -> None:
@@ -327,7 +363,12 @@ class CopyRepair:
             self._send_copies(stored, copies, reserve)
 
     def _count_third_copy_reserve(self, target: Member, step_count: int = 1) -> int:
-        return max(step_count * self._count_reserved_bytes(target), count_spare_bytes(target.node))
+        """Return the space of `step_count` own steps and of every other run, waiting ones too."""
+        disks, job_id = self._context.disks, self._context.job_id
+        byte_count = step_count * self._count_own_reserved_bytes(target)
+        byte_count += disks.count_reserved_bytes(target.disk_name, job_id)
+        byte_count += disks.count_awaited_bytes(target.disk_name)
+        return max(byte_count, count_spare_bytes(target.node))
 
     def _send_copies(
         self,
@@ -343,7 +384,9 @@ class CopyRepair:
             member = context.membership.members[target]
             reserved_bytes = max(count_reserved_bytes(member), count_margin_bytes(member.node))
             byte_count = max(reserved_bytes, self._count_paused_bytes(member))
-            copy = start_copy(context, self._survey, target, key, shards, byte_count)
+            chunks = merge_ranges(span for shard in shards for span in shard.chunks)
+            is_reversed = len(self._list_slow_copies(Holding(key, chunks))) % 2 == 1
+            copy = start_copy(context, self._survey, target, key, shards, byte_count, is_reversed)
             self._copies[copy.copy_id] = copy
             if byte_count > reserved_bytes:
                 self._first_attempt_ids.add(copy.copy_id)
@@ -351,9 +394,7 @@ class CopyRepair:
     def _count_paused_bytes(self, target: Member) -> int:
         if target.node.name in self._contended_targets:
             return 0
-        context = self._context
-        now = context.environment.get_time()
-        return self._paused_steps.count_max_bytes(target.disk_name, context.job_id, now)
+        return self._context.disks.count_paused_bytes(target.disk_name, self._context.job_id)
 
     def _expire_copies(self) -> None:
         for copy_id, copy in list(self._copies.items()):
@@ -361,18 +402,26 @@ class CopyRepair:
                 self._abandon_copy(copy_id)
 
     def _find_slow_copies(self) -> None:
-        self._slow_ids &= self._copies.keys()
-        for copy_id, copy in self._copies.items() if self._context.membership.leaving else ():
-            if copy_id in self._slow_ids or not copy.transfer.is_slow():
+        """Stop waiting for slow copies, unless a further one would only share their rate."""
+        context = self._context
+        self._slow_copies = {k: item for k, item in self._slow_copies.items() if k in self._copies}
+        for copy_id, copy in self._copies.items() if context.membership.leaving else ():
+            if copy_id in self._slow_copies or not copy.transfer.is_slow():
                 continue
-            key, chunks = copy.holding.key, copy.holding.chunks
-            others = (self._copies[other_id].holding for other_id in self._slow_ids)
-            count = sum(
-                h.key == key and subtract_ranges(chunks, h.chunks) != chunks for h in others
-            )
-            if count < MAX_SLOW_COPY_COUNT:
-                self._slow_ids.add(copy_id)
+            others = self._list_slow_copies(copy.holding)
+            if len(others) < MAX_SLOW_COPY_COUNT and all(item.has_kept_rate() for item in others):
+                later = Transfer(context, copy.transfer.target, context.timeouts.stall_seconds)
+                self._slow_copies[copy_id] = SlowCopy(copy.transfer.measure_rate() or 0.0, later)
                 self._checked_versions = None
+
+    def _list_slow_copies(self, holding: Holding) -> list[SlowCopy]:
+        """Return the slow copies of any of the chunks of `holding`."""
+        return [
+            item
+            for copy_id, item in self._slow_copies.items()
+            if (other := self._copies[copy_id].holding).key == holding.key
+            if subtract_ranges(holding.chunks, other.chunks) != holding.chunks
+        ]
 
     def _expire_full_targets(self) -> None:
         """Offer copies to the full targets again, once their timeout has passed.

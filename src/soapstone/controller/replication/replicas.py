@@ -1,14 +1,13 @@
 """The stored state of one job: its generation, its copies, and what stores may delete."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from math import inf
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.nodes.membership import Member
 from soapstone.controller.records.record_size import shorten_confirmed
-from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.repair import CopyRepair
-from soapstone.controller.replication.retention import MAX_SHARE_RATIO
+from soapstone.controller.replication.step_handover import StepHandover
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
 from soapstone.protocol.checkpoint import CheckpointMetadata
@@ -31,18 +30,13 @@ class Replicas:
     survey: Survey
     repair: CopyRepair
     trimming: Trimming
+    handover: StepHandover
 
-    def __init__(
-        self,
-        context: JobContext,
-        count_reserved_bytes: Callable[[Member], int],
-        paused_steps: PausedSteps,
-    ) -> None:
+    def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
         self.is_surveyed = False
         self.conflict: str | None = None
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
-        self._paused_steps = paused_steps
         self._reserve_taken_at: dict[str, float] = {}  # Shared by the repairs of all generations.
         self._loading_since = inf
         self._is_new = context.writer.confirmed is None
@@ -61,19 +55,6 @@ class Replicas:
     def is_idle(self) -> bool:
         """Whether every store has answered, and no copy or deletion is running or due."""
         return self.survey.is_complete and self.repair.is_idle and self.trimming.is_idle
-
-    def count_other_jobs_bytes(self, disk_names: Iterable[str]) -> dict[str, int]:
-        """Return, by disk, the space for the next steps of the running jobs and of a paused one."""
-        context = self._context
-        running_bytes = context.membership.sum_step_bytes()
-        for name, byte_count in context.membership.step_bytes.get(context.job_id, {}).items():
-            running_bytes[context.membership.members[name].disk_name] -= byte_count
-        now = context.environment.get_time()
-        return {
-            disk: int(MAX_SHARE_RATIO * running_bytes[disk])
-            + self._paused_steps.count_max_bytes(disk, context.job_id, now)
-            for disk in disk_names
-        }
 
     def detect_conflict(self, name: str, confirmed: CheckpointMetadata | None) -> bool:
         """Return whether the checkpoint that node `name` has `confirmed` is the first conflict."""
@@ -95,13 +76,10 @@ class Replicas:
     def _begin_survey(self) -> None:
         self.survey = Survey(self._context, self._context.writer.desired.generation)
         self.repair = CopyRepair(
-            self._context,
-            self.survey,
-            self._count_reserved_bytes,
-            self._paused_steps,
-            self._reserve_taken_at,
+            self._context, self.survey, self._count_reserved_bytes, self._reserve_taken_at
         )
         self.trimming = Trimming(self._context, self.survey, self._get_first_trimmed_step())
+        self.handover = StepHandover(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
         self._min_current_copy_id = 0  # Copies with lower ids began under an earlier `Retain`.
@@ -143,6 +121,7 @@ class Replicas:
             case CopyFinished():
                 self.repair.handle_copy_finished(name, report)
                 self.trimming.handle_copy_finished(name, report)
+                self.handover.handle_copy_finished(report)
                 is_stopped = self._context.writer.desired.state != "running"
                 if is_stopped and report.copy_id < self._min_current_copy_id:
                     self._informed.discard(name)  # The copy may be of a step that was released.

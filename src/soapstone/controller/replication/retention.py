@@ -1,11 +1,10 @@
 """Which committed steps stay stored. All functions are pure."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
-from soapstone.controller.nodes.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.survey import Availability
 from soapstone.protocol.checkpoint import CheckpointMetadata
@@ -35,27 +34,6 @@ REQUIRED_FREE_STEPS = 3
 MAX_SHARE_RATIO = 1.5
 
 
-def has_disk_for_checkpoint(
-    holders: Sequence[Member],
-    state_bytes: int,
-    unreported_count: int = 0,
-    reserved_bytes: Mapping[str, int] = {},
-) -> bool:
-    """Return whether `holders` can keep one more state of `state_bytes` and still train.
-
-    Their heartbeats may not yet count the `unreported_count` most recently kept states.
-    Other jobs need `reserved_bytes`, by `disk_name`.
-    """
-    disk_count = len({member.disk_name for member in holders})
-    required_bytes = (
-        (REQUIRED_FREE_STEPS + unreported_count) * COPY_COUNT * state_bytes / disk_count
-    )
-    return all(
-        member.heartbeat.free_disk_bytes >= required_bytes + reserved_bytes.get(member.disk_name, 0)
-        for member in holders
-    )
-
-
 def count_copy_peak_bytes(job: Job, outline: PlanOutline) -> int:
     """Return the space of one copy of two steps, the log and the required kept steps."""
     return (2 + count_required_checkpoints(job)) * outline.state_bytes + outline.log_bytes
@@ -73,11 +51,16 @@ def count_next_step_bytes(job: Job, outline: PlanOutline, nodes: Sequence[Node])
 
 
 def keep_checkpoint(
-    job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint, has_disk: bool
+    job: Job,
+    pins: tuple[Pin, ...],
+    stored: StoredCheckpoint,
+    has_disk: bool,
+    can_replace: Callable[[StoredCheckpoint], bool] = lambda kept: True,
 ) -> tuple[Pin, ...]:
     """Return `pins` with `stored` as the newest kept checkpoint, and without the surplus ones.
 
-    Unless the job asks for checkpoints, their number does not grow while disk is short.
+    Unless the job asks for checkpoints, their number does not grow while disk is short. `stored`
+    then takes the place of the oldest one that it `can_replace`, or else of the oldest.
     """
     kept = [pin for pin in pins if pin.name.startswith(KEPT_PREFIX)]
     settings = job.checkpoint
@@ -87,6 +70,9 @@ def keep_checkpoint(
         count = MAX_KEPT_COUNT if has_disk else max(len(kept), 1)
     else:
         count = DEFAULT_KEPT_COUNT if has_disk else len(kept)
+    if settings.keep_latest is None and not has_disk and len(kept) == count:
+        replaced = next((pin for pin in kept if can_replace(pin.stored)), None)
+        pins = tuple(pin for pin in pins if pin is not replaced)
     return _limit_kept((*pins, Pin(f"{KEPT_PREFIX}{stored.step}", stored)), count)
 
 

@@ -235,13 +235,17 @@ class Survey:
     def build_location(
         self, key: StateKey, shards: Iterable[ChunkShard], reader: str | None = None
     ) -> StateLocation:
-        """Return where to read `shards`: from node `reader` itself first, doubtful nodes last."""
+        """Return where to read `shards`: from node `reader` itself first, doubtful nodes last.
+
+        A leaving node's link is left to the chunks that no other node has.
+        """
         membership = self._context.membership
 
         unlinked = membership.failed_links.get_unlinked(reader or "")
 
-        def rank_holder(name: str) -> tuple[bool, bool, bool]:
-            return name in unlinked, membership.get_problem(name) is not None, name != reader
+        def rank_holder(name: str) -> tuple[bool, ...]:
+            has_problem = membership.get_problem(name) is not None
+            return name in unlinked, has_problem, name != reader, name in membership.leaving
 
         ordered = tuple(
             ChunkShard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards

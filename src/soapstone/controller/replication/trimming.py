@@ -164,6 +164,7 @@ class Trimming:
         self._moved_keys: set[StateKey] = set()
         self._moved_at: dict[str, float] = {}
         self._pass_count = 1
+        self._offload_due_at = 0.0
         self._is_moving = False
         self._has_moved = False
         self._has_pass_deleted = False
@@ -177,6 +178,28 @@ class Trimming:
     def discarding_nodes(self) -> set[str]:
         """The nodes that may delete a chunk at any time, and so must not be given a copy."""
         return {name for name, _ in self._survey.discards}
+
+    def is_freeing_space(self, names: Set[str]) -> bool:
+        """Return whether chunks are being moved, or one of the nodes `names` is deleting some."""
+        return self._is_moving or not self.discarding_nodes.isdisjoint(names)
+
+    def list_movable_checkpoints(self, has_workers: bool) -> list[CheckpointMetadata]:
+        """Return the states for `start_offload`, oldest first.
+
+        If the job `has_workers`, or is about to, they extend and soon replace its latest step.
+        """
+        record = self._context.writer.desired
+        is_due = self._context.environment.get_time() >= self._offload_due_at
+        if record.is_recomputing or self._survey.discards or not is_due:
+            return []
+        steps = range(self._min_step, record.step + (not has_workers))
+        return [s.checkpoint for s in reversed(record.list_checkpoints()) if s.step in steps]
+
+    def start_offload(self, trims: dict[StateKey, Trim], reserved_bytes: Mapping[str, int]) -> None:
+        """Move chunks like `free_disk_space`. After a round that frees nothing, none is movable."""
+        context = self._context
+        self._offload_due_at = context.environment.get_time() + 2 * context.timeouts.stall_seconds
+        self._start_moves(trims, reserved_bytes)
 
     def advance(self) -> None:
         """Start a round once there have been surplus copies for a while."""
@@ -231,7 +254,9 @@ class Trimming:
             if key in self._moved_keys or not trim.surplus:
                 continue
             if self.discarding_nodes.isdisjoint(trim.kept.keys() | trim.surplus.keys()):
-                self._start_move(key, trim, step_bytes)
+                self._moved_keys.add(key)
+                reserved = {name: int(RESERVED_FREE_STEPS * step_bytes[name]) for name in trim.kept}
+                self._start_moves({key: trim}, reserved)
             return False
         if not self._has_pass_deleted or self._pass_count >= MAX_PASS_COUNT:
             return True
@@ -266,6 +291,7 @@ class Trimming:
                 deleted = subtract_ranges(request.holding.chunks, message.remaining.chunks)
                 if deleted and self._has_moved:
                     self._has_pass_deleted = True
+                    self._offload_due_at = 0.0
                     self._moved_at[name] = self._context.environment.get_time()
 
     def forget_node(self, name: str) -> None:
@@ -323,40 +349,42 @@ class Trimming:
     def _start_round(self) -> None:
         self._due_at = None
         self._round_count += 1
-        self._trims = self._plan_trims()
-        for key, trim in self._trims.items():
-            for name, shards in trim.kept.items():
-                copy = start_copy(self._context, self._survey, name, key, shards)
-                self._verifications[copy.copy_id] = copy
+        self._verify_keepers(self._plan_trims(), {})
         if not self._verifications:
             self._start_discards()
 
-    def _start_move(self, key: StateKey, trim: Trim, step_bytes: Mapping[str, int]) -> None:
-        """Replace the running round. Each keeper leaves its `step_bytes` free."""
+    def _start_moves(self, trims: dict[StateKey, Trim], reserved_bytes: Mapping[str, int]) -> None:
+        """Replace the running round. Each keeper leaves its `reserved_bytes` free."""
         self._abandon_round()
-        self._moved_keys.add(key)
         self._is_moving = True
         self._has_moved = True
-        self._trims = {key: trim}
-        for name, shards in trim.kept.items():
-            reserved_bytes = int(RESERVED_FREE_STEPS * step_bytes[name])
-            copy = start_copy(self._context, self._survey, name, key, shards, reserved_bytes)
-            self._verifications[copy.copy_id] = copy
+        self._verify_keepers(trims, reserved_bytes)
+
+    def _verify_keepers(self, trims: dict[StateKey, Trim], reserved: Mapping[str, int]) -> None:
+        self._trims = trims
+        for key, trim in trims.items():
+            for name, shards in trim.kept.items():
+                byte_count = reserved.get(name, 0)
+                copy = start_copy(self._context, self._survey, name, key, shards, byte_count)
+                self._verifications[copy.copy_id] = copy
 
     def _select_valid_trims(self) -> dict[StateKey, Trim]:
         """Return those trims of the round whose keepers have not changed since it began."""
         if not self._is_moving:
             planned = self._plan_trims()
             return {key: trim for key, trim in planned.items() if trim == self._trims.get(key)}
-        ((key, trim),) = self._trims.items()
-        holdings = self._survey.list_holdings(key.step).get(key, {})
-        has_lost_chunks = any(
-            subtract_ranges(shard.chunks, holdings.get(name, ()))
-            for name, shards in trim.kept.items()
-            for shard in shards
-        )
-        surplus = {name: chunks for name, chunks in trim.surplus.items() if name in holdings}
-        return {} if has_lost_chunks else {key: Trim(trim.kept, surplus)}
+        trims = {}
+        for key, trim in self._trims.items():
+            holdings = self._survey.list_holdings(key.step).get(key, {})
+            has_lost_chunks = any(
+                subtract_ranges(shard.chunks, holdings.get(name, ()))
+                for name, shards in trim.kept.items()
+                for shard in shards
+            )
+            surplus = {name: chunks for name, chunks in trim.surplus.items() if name in holdings}
+            if not has_lost_chunks:
+                trims[key] = Trim(trim.kept, surplus)
+        return trims
 
     def _start_discards(self) -> None:
         """Delete the surplus of each state whose holders have not changed during the round."""

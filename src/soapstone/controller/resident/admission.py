@@ -2,14 +2,14 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.nodes.membership import Member
+from soapstone.controller.nodes.disk_account import DiskDemand
 from soapstone.controller.replication import retention
+from soapstone.controller.replication.optional_steps import list_optional_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Sizing
 from soapstone.protocol.registry import Limits, Registry
@@ -29,15 +29,6 @@ _UNCHARGED_PREFIXES = (
     retention.SPIKE_PREFIX,
 )
 _SNAPSHOT_PREFIXES = (retention.KEPT_PREFIX, retention.LISTED_PREFIX)
-
-
-class DiskDemand(NamedTuple):
-    """A job is yet to write `unwritten_bytes`."""
-
-    job_id: str
-    unwritten_bytes: int
-    has_started: bool
-    has_nodes: bool
 
 
 def count_stored_bytes(machine: JobMachine) -> int:
@@ -61,6 +52,16 @@ def count_stored_bytes(machine: JobMachine) -> int:
         )
         byte_count = len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes
     return COPY_COUNT * byte_count
+
+
+def count_optional_bytes(machine: JobMachine) -> int:
+    """Return the disk space of both copies of the steps that yield to another job's next step."""
+    byte_count = 0
+    if machine.record.pins and not machine.context.is_sealed:
+        with machine.isolate_errors():
+            steps = list_optional_steps(machine.settings, machine.record)
+            byte_count = COPY_COUNT * len(steps) * _get_sizes(machine).state_bytes
+    return byte_count
 
 
 def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline, record: JobRecord | None = None) -> int:
@@ -140,17 +141,17 @@ def find_exceeded_quotas(
     }
 
 
-def check_disk_growth(
-    machine: JobMachine, job: Job, others: Iterable[JobMachine], members: Sequence[Member]
-) -> None:
-    """Raise InputError if the update to `job` claims disk space that started `others` have."""
+def check_disk_growth(machine: JobMachine, job: Job, others: Iterable[JobMachine]) -> None:
+    """Raise InputError if the update to `job` claims disk space that admitted `others` have."""
     needed_bytes = compute_disk_demand(machine, job).unwritten_bytes
     previous = compute_disk_demand(machine)
-    if not (members and previous.has_started) or needed_bytes <= previous.unwritten_bytes:
+    disks = machine.context.disks
+    has_disks = bool(machine.context.membership.list_writable())
+    if not (has_disks and previous.has_started) or needed_bytes <= previous.unwritten_bytes:
         return
     demands = (compute_disk_demand(other) for other in others if other.queue_view.needs_nodes)
-    claimed_bytes = sum(demand.unwritten_bytes for demand in demands if demand.has_started)
-    free_bytes = _sum_free_bytes(members)
+    claimed_bytes = sum(demand.unwritten_bytes for demand in demands if disks.is_admitted(demand))
+    free_bytes = disks.count_claimable_bytes()
     if claimed_bytes and needed_bytes > free_bytes - claimed_bytes:
         raise InputError(
             f"job {job.name!r} would need {format_bytes(needed_bytes)} more disk space, and other "
@@ -171,27 +172,6 @@ def compute_disk_demand(machine: JobMachine, job: Job | None = None) -> DiskDema
         has_started=machine.run is not None or machine.record.latest is not None,
         has_nodes=bool(machine.queue_view.held_nodes),
     )
-
-
-def find_disk_shortages(demands: Sequence[DiskDemand], members: Sequence[Member]) -> dict[str, str]:
-    """Return, by job id, why the disks have no room for a job that has not started.
-
-    Space that started jobs are yet to write does not count as free.
-    """
-    free_bytes = _sum_free_bytes(members) - sum(d.unwritten_bytes for d in demands if d.has_started)
-    shortages = {}
-    for job_id, needed_bytes, has_started, has_nodes in demands:
-        if has_started:
-            continue
-        if members and needed_bytes > max(0, free_bytes):
-            shortages[job_id] = f"waiting for {format_bytes(needed_bytes)} of free disk space"
-        elif has_nodes:
-            free_bytes -= needed_bytes
-    return shortages
-
-
-def _sum_free_bytes(members: Sequence[Member]) -> int:
-    return sum({member.disk_name: member.heartbeat.free_disk_bytes for member in members}.values())
 
 
 def _is_uncharged(pin_name: str) -> bool:

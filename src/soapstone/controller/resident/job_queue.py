@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import Environment
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.unfit_sets import Requirement
+from soapstone.controller.nodes.disk_account import DiskAccount, DiskDemand
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.queue.allocation import Grant
 from soapstone.controller.queue.claims import Demand
@@ -32,7 +33,7 @@ class _Needs(NamedTuple):
 
     inputs: tuple[object, ...]
     demand: Demand
-    disk: admission.DiskDemand
+    disk: DiskDemand
     may_fit: bool
 
 
@@ -43,7 +44,12 @@ class JobQueue:
     """
 
     def __init__(
-        self, environment: Environment, membership: Membership, network: Cluster, registry: Registry
+        self,
+        environment: Environment,
+        membership: Membership,
+        disks: DiskAccount,
+        network: Cluster,
+        registry: Registry,
     ) -> None:
         self.registry = registry
         self.scheduler = Scheduler(registry)
@@ -51,6 +57,7 @@ class JobQueue:
         self.grants: dict[str, Grant] = {}
         self._environment = environment
         self._membership = membership
+        self._disks = disks
         self._network = network
         self._inputs: tuple[object, ...] = ()
         self._needs: dict[JobMachine, _Needs] = {}
@@ -196,15 +203,14 @@ class JobQueue:
         machines: Collection[JobMachine],
         archived_bytes: Mapping[str, int],
     ) -> dict[str, str]:
-        disk_demands = [needs.disk for needs in self._needs.values()]
-        blocking_reasons = admission.find_disk_shortages(
-            disk_demands, self._membership.list_writable()
-        )
+        blocking_reasons = self._disks.admit_jobs([needs.disk for needs in self._needs.values()])
         exceeded = admission.find_exceeded_quotas(machines, archived_bytes, self.registry)
         for needs in self._needs.values():
             if needs.demand.user in exceeded:
                 blocking_reasons[needs.demand.job_id] = exceeded[needs.demand.user]
-            elif not needs.may_fit:
+        self._disks.blocked_ids = frozenset(blocking_reasons)
+        for needs in self._needs.values():
+            if not needs.may_fit and needs.demand.user not in exceeded:
                 blocking_reasons[needs.demand.job_id] = "no plan fits the usable nodes"
         return blocking_reasons
 

@@ -11,13 +11,14 @@ from soapstone.controller.environment import (
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.sealing import seal_job
 from soapstone.controller.job_context import JobContext
+from soapstone.controller.nodes.disk_account import DiskAccount, DiskBytes, StoredTotals
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.records.lost_blobs import drop_lost_blobs
 from soapstone.controller.records.writer import RecordWriter
-from soapstone.controller.replication.paused_steps import PausedSteps
 from soapstone.controller.replication.retention import (
     MAX_SHARE_RATIO,
 )
+from soapstone.controller.resident.admission import count_optional_bytes
 from soapstone.controller.resident.changes import (
     MissingWorkers,
 )
@@ -25,7 +26,6 @@ from soapstone.controller.resident.rotation import JobRotation
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
 from soapstone.protocol.identity import get_timeline
-from soapstone.protocol.ranges import count_chunks
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 
 logger = logging.getLogger(__name__)
@@ -58,13 +58,13 @@ class JobTable:
         # Rises whenever a job comes or goes or its record is confirmed, except for changes within
         # a state after a commit.
         self.listing_version = 0
+        self.disks = DiskAccount(environment, timeouts, membership, self._count_stored_totals)
         self.rotation = JobRotation(membership)
         self.missing_workers = MissingWorkers(membership)
         self._controller_name = controller_name
         self._environment = environment
         self._timeouts = timeouts
         self._membership = membership
-        self._paused_steps = PausedSteps(self._estimate_paused_steps)
         self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
 
     def __contains__(self, job_id: str) -> bool:
@@ -93,6 +93,7 @@ class JobTable:
             self._timeouts,
             self._membership,
             writer,
+            self.disks,
             self._copy_ids,
             is_sealed=get_timeline(record.job_id) != self.timeline,
         )
@@ -135,7 +136,7 @@ class JobTable:
 
     def _create_machine(self, context: JobContext) -> JobMachine:
         """Fail a stored job whose machine cannot start, which would stop every controller."""
-        arguments = (context, self._controller_name, self.jobs.get, self._paused_steps)
+        arguments = (context, self._controller_name, self.jobs.get)
         try:
             return JobMachine(*arguments)
         except Exception as error:
@@ -146,25 +147,20 @@ class JobTable:
             context.writer.update(state="failed", reason=reason)
             return JobMachine(*arguments)
 
-    def _estimate_paused_steps(self) -> dict[str, Counter[str]]:
-        """Return the space of the next step of each unfinished job with a commit and no run."""
-        return {
+    def _count_stored_totals(self) -> StoredTotals:
+        machines = {key: machine for key, machine in self.jobs.items() if machine.record.latest}
+        paused_steps = {
             job_id: _estimate_step_bytes(machine)
-            for job_id, machine in self.jobs.items()
-            if machine.record.latest and machine.run is None
-            if machine.record.state not in FINAL_STATES
+            for job_id, machine in machines.items()
+            if machine.run is None and machine.record.state not in FINAL_STATES
         }
+        return StoredTotals(paused_steps, sum(map(count_optional_bytes, machines.values())))
 
 
-def _estimate_step_bytes(machine: JobMachine) -> Counter[str]:
-    """Return the space of the next step by `disk_name`, if the last step's holders store it."""
-    step_bytes: Counter[str] = Counter()
+def _estimate_step_bytes(machine: JobMachine) -> DiskBytes:
+    """Return the space of the next step, if the last step's holders store it."""
+    step_bytes: DiskBytes = Counter()
     with machine.isolate_errors():
-        if (plan := machine.plans.current) and (latest := machine.record.latest):
-            chunk_bytes = MAX_SHARE_RATIO * plan.outline.state_bytes / plan.outline.chunk_count
-            members = machine.context.membership.members
-            for shard in machine.replicas.survey.get_placement(latest.checkpoint):
-                shard_bytes = int(chunk_bytes * count_chunks(shard.chunks))
-                for name in shard.holders:
-                    step_bytes[members[name].disk_name] += shard_bytes
-    return step_bytes
+        if latest := machine.record.latest:
+            step_bytes = machine.space.count_held_bytes(latest)
+    return Counter({disk: int(MAX_SHARE_RATIO * size) for disk, size in step_bytes.items()})

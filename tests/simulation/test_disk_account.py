@@ -1,4 +1,4 @@
-"""No single account of each disk serves admission, planning and retention."""
+"""One account of each disk serves admission, resumes, plans and retention."""
 
 import pytest
 from msgspec.structs import replace
@@ -24,14 +24,9 @@ def limit_disks(world, job_id, state_count):
 def check_new_job_finishes(world):
     job_id = world.submit_job(build_job(3, seed=9, resources=ONE_NODE), "new")
     world.queue.run_for(60)
-    if "free disk space" in ((status := world.get_status(job_id)).reason or ""):
-        pytest.fail(status.reason)
-    assert status.state == "finished"
+    assert world.get_status(job_id).state == "finished"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no kept step is ever released"
-)
 def test_optional_steps_make_room_for_a_later_job():
     world = World(seed=1, node_count=2)
     job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
@@ -40,9 +35,6 @@ def test_optional_steps_make_room_for_a_later_job():
     check_new_job_finishes(world)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a resume is not checked against other claims"
-)
 def test_a_resume_claims_no_space_that_another_job_has_claimed():
     world = World(seed=1, node_count=3)
     settings = {"checkpoint": Checkpoint(keep_every=1000, keep_latest=40), "resources": ONE_NODE}
@@ -55,9 +47,6 @@ def test_a_resume_claims_no_space_that_another_job_has_claimed():
     check_new_job_finishes(world)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a plan does not know its second holders"
-)
 def test_no_run_starts_with_a_share_that_its_only_partner_cannot_hold():
     world = World(seed=1, node_count=0)
     world.add_node(build_node("large"))
@@ -67,11 +56,10 @@ def test_no_run_starts_with_a_share_that_its_only_partner_cannot_hold():
     model = replace(job.model, config={"min_plan_nodes": 1, "node_disk_bytes": 4 * STATE_BYTES})
     job_id = world.submit_job(replace(job, model=model, checkpoint=Checkpoint(keep_latest=0)))
     world.queue.run_for(10)
-    if (run := world.coordinator.jobs[job_id].run) is not None:
-        pytest.fail(f"two steps of {run.step_bytes} exceed a disk of {STATE_BYTES} bytes")
+    assert world.coordinator.jobs[job_id].run is None
+    assert "free disk space on" in world.get_status(job_id).reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no kept step is ever released")
 def test_the_kept_steps_of_a_shrunk_job_leave_room_for_its_next_step():
     world = World(seed=1, node_count=6)
     job_id = start_job(world, 48, 1000, checkpoint=Checkpoint(keep_every=3))
@@ -91,3 +79,17 @@ def test_the_kept_steps_of_a_shrunk_job_leave_room_for_its_next_step():
         return world.get_status(job_id).step >= last_step
 
     world.run_until(has_trained, interval_seconds=0.02)
+    assert len(world.checker.records[job_id].pins) == 16  # Moves have sufficed.
+
+
+@pytest.mark.parametrize("job_count", [3, 6])
+def test_small_jobs_spread_their_second_copies(job_count):
+    world = World(seed=1, node_count=6)
+    job_ids = [
+        world.submit_job(build_job(1000, seed=seed, resources=ONE_NODE), str(seed))
+        for seed in range(job_count)
+    ]
+    for job_id in job_ids:
+        world.wait_for_status(job_id, "running", 2)
+    runs = [world.coordinator.jobs[job_id].run for job_id in job_ids]
+    assert len({name for run in runs for name in run.partners.values()}) == job_count
