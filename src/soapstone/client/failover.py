@@ -25,6 +25,8 @@ from soapstone.protocol.request_order import (
 from soapstone.spec.errors import InputError
 
 RETRY_SECONDS = 0.1
+# Each attempt costs every controller a TLS handshake, so the delay grows by this factor at most.
+MAX_RETRY_FACTOR = 5
 ATTEMPT_TIMEOUT_SECONDS = 3.0
 MIN_UPLOAD_BYTES_PER_SECOND = 250_000
 REQUEST_ID_BYTES = 8
@@ -141,4 +143,5 @@ class RequestSender:
                 raise UntrustedClusterError(f"check --ca-file ({'; '.join(failures)})")
             if time.monotonic() >= deadline:
                 raise ClusterUnavailableError(f"{summary} ({'; '.join(failures)})")
-            time.sleep(RETRY_SECONDS)
+            elapsed_seconds = time.monotonic() + self._timeout_seconds - deadline
+            time.sleep(RETRY_SECONDS * min(1 + elapsed_seconds, MAX_RETRY_FACTOR))

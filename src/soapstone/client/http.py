@@ -55,11 +55,29 @@ def find_channel_address(
     """Ask each controller once, and return the active one's address for nodes, or None."""
     context = create_tls_context(ca_file)
     for url in map(parse_address, addresses):
-        try:
-            _, body = send_request(url, "GET", "/controller", context, timeout_seconds)
-            controller = msgspec.json.decode(body, type=api.ControllerStatus)
-        except (OSError, msgspec.DecodeError):
-            continue
-        if controller.is_active or accepts_standby:
-            return str(url.hostname), controller.channel_port
+        if address := ask_controller(url, context, timeout_seconds, accepts_standby):
+            return address
     return None
+
+
+def ask_controller(
+    url: SplitResult,
+    context: ssl.SSLContext | None,
+    timeout_seconds: float,
+    accepts_standby: bool,
+    awaits_takeover: bool = False,
+) -> Address | None:
+    """Return the controller's address for nodes, or None.
+
+    If the caller `awaits_takeover`, a standby answers once it is active, or after a few seconds.
+    """
+    headers = {api.WAIT_HEADER: "1"} if awaits_takeover else {}
+    try:
+        response = fetch_response(
+            url, "GET", "/controller", context, timeout_seconds, None, headers
+        )
+        controller = msgspec.json.decode(response.body, type=api.ControllerStatus)
+    except (OSError, msgspec.DecodeError):
+        return None
+    is_accepted = controller.is_active or accepts_standby
+    return (str(url.hostname), controller.channel_port) if is_accepted else None

@@ -8,12 +8,15 @@ up on their queued requests and repeat them (journal/scaling.md).
 import asyncio
 import logging
 import random
+import threading
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
 
 import soapstone.client.adapter  # noqa: F401  Nodes that are forked later share this import.
-from soapstone.client.http import find_channel_address
+from soapstone.client.arguments import create_tls_context, parse_address
+from soapstone.client.http import ask_controller
 from soapstone.node.options import NodeOptions
 from soapstone.protocol import messages
 from soapstone.protocol.witness import ToWitness
@@ -26,6 +29,9 @@ MIN_RETRY_SECONDS = 0.02
 MAX_RETRY_SECONDS = 0.5
 CONNECT_TIMEOUT_SECONDS = 8.0
 PROBE_TIMEOUT_SECONDS = 2.0
+
+# The last request to each controller. A standby holds it, so a later search waits for the same one.
+_requests: dict[tuple[str, Path | None, bool], Future[Address | None]] = {}
 
 
 async def connect_to_controller(options: NodeOptions) -> Channel:
@@ -89,10 +95,27 @@ async def _find_controller(
 
 async def _poll_controller(url: str, ca_file: Path | None, accepts_standby: bool) -> Address:
     delays = generate_delays()
+    key = (url, ca_file, accepts_standby)
     while True:
         with suppress(RuntimeError):  # The system has refused a thread.
-            if address := await asyncio.to_thread(
-                find_channel_address, [url], ca_file, CONNECT_TIMEOUT_SECONDS, accepts_standby
-            ):
+            if key not in _requests or _requests[key].done():
+                _requests[key] = _start_request(*key)
+            if address := await asyncio.wrap_future(_requests[key]):
                 return address
         await asyncio.sleep(next(delays))
+
+
+def _start_request(url: str, ca_file: Path | None, accepts_standby: bool) -> Future[Address | None]:
+    """Ask in a daemon thread, which does not delay the node's exit."""
+    arguments = (parse_address(url), create_tls_context(ca_file), CONNECT_TIMEOUT_SECONDS)
+    future: Future[Address | None] = Future()
+    future.set_running_or_notify_cancel()  # A search that ends does not cancel it.
+
+    def send_request() -> None:
+        try:
+            future.set_result(ask_controller(*arguments, accepts_standby, not accepts_standby))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=send_request, name="discovery", daemon=True).start()
+    return future

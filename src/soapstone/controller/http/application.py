@@ -41,6 +41,8 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the client's timeout, so that the client learns why it has to repeat a request.
 RESPONSE_TIMEOUT_SECONDS = 2.5
+# Shorter than a node's timeout. If all nodes polled a standby, their handshakes would saturate it.
+TAKEOVER_WAIT_SECONDS = 6.0
 STORE_CALLS_PER_REQUEST = 8
 TIMEOUT_MESSAGE = "waiting for the metadata store, the planner or the nodes"
 # Large bodies reach their handler at this rate, so that other requests run between them.
@@ -64,6 +66,8 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     """Return the API of `controller`, which nodes join at `channel_port`."""
 
     async def describe_controller(request: web.Request) -> web.Response:
+        if api.WAIT_HEADER in request.headers:
+            await controller.wait_for_takeover(TAKEOVER_WAIT_SECONDS)
         is_active = controller.active is not None
         corrupt_count = len(controller.store.corrupt_members)
         return _respond(
@@ -78,12 +82,16 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
             )
         )
 
+    async def end_waits(_: web.Application) -> None:
+        controller.wake_nodes()
+
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES,
         middlewares=[_end_unread_body, _translate_errors],
         handler_args={"auto_decompress": False},  # It would expand even the body of a refusal.
     )
     application[_CONTROLLER_KEY] = controller
+    application.on_shutdown.append(end_waits)
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
     for method, path, handler in API_ROUTES:
         bound = _bind(controller, path, handler)

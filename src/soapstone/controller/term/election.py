@@ -52,6 +52,7 @@ class Controller:
         self.options = options
         self.active: ActiveController | None = None
         self.log: LogService | None = None
+        self._has_woken_nodes = asyncio.Event()
         self.sessions = WitnessSessions(options.timeouts.silence_seconds)
         self.standby_reason = STANDBY_REASON
         self.upgrade_problem: str | None = None
@@ -88,6 +89,17 @@ class Controller:
             await self.sessions.serve_witness(channel, message)
         elif isinstance(message, Join) and self.active is not None:
             await self.active.serve_node(channel, message)
+
+    async def wait_for_takeover(self, timeout_seconds: float) -> None:
+        """Return once this controller is active, or after `wake_nodes` or the timeout."""
+        if self.active is None:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_woken_nodes.wait(), timeout_seconds)
+
+    def wake_nodes(self) -> None:
+        """End the present calls of `wait_for_takeover`."""
+        self._has_woken_nodes.set()
+        self._has_woken_nodes = asyncio.Event()
 
     def give_up_nodes(self, names: Iterable[str]) -> None:
         """End the wait for the absent ones among the nodes `names`, which an operator drains."""
@@ -231,6 +243,7 @@ class Controller:
         del jobs
         logger.info("controller %s is active in term %d", self.name, term.number)
         self.active = active
+        self.wake_nodes()
         await active.run()
 
     async def _pulse_forever(self, term: Term, log: LogService) -> None:
