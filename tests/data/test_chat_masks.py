@@ -14,6 +14,9 @@ import pytest
 from transformers import AutoTokenizer
 
 from soapstone.data.tokenize import tokenize_files
+from soapstone.data.tokenizer import prepare_export
+from soapstone.data.tokenizer_files import read_tokenizer_files
+from soapstone.models.inference_settings import find_end_of_turn_id
 from soapstone.spec.errors import InputError, InputWarning
 from tests.support.chats import build_messages, write_chat_tokenizer, write_records
 from tests.support.generated_chats import generate_record
@@ -56,6 +59,10 @@ TEMPLATES = {
     "first_call": build_template(
         "<|turn|>assistant:«{{ text(m) }}{{ '<calls>' if m.tool_calls and not state.has_call }}"
         "{{ calls(m) }}<|end|>»{% set state.has_call = state.has_call or m.tool_calls %}"
+    ),
+    "closing_token": build_template(
+        "<|turn|>assistant:«{{ text(m) }}{{ calls(m) }}"
+        "{{ '</answer>' if not m.tool_calls }}<|end|>»"
     ),
     "no_header": build_template(
         "« {{ text(m) }}{{ calls(m) }}{{ eos_token }}»",
@@ -117,6 +124,33 @@ def test_generated_chats_have_the_ids_and_masks_of_transformers(name, has_blocks
     records = [generate_record(seed, has_parts=seed % 4 == 0) for seed in range(120)]
     write_records("a.jsonl", records)
     assert tokenize() == apply_template(tokenizer, TEMPLATES[name], records)
+
+
+@pytest.mark.parametrize("has_parts", [False, True])
+def test_a_template_may_require_a_system_message_and_content_parts(has_parts):
+    template = "{{ raise_exception('no system') if messages[0].role != 'system' }}"
+    template += mark_blocks(TEMPLATES["plain"], False)
+    messages = [{"role": "system", "content": "s"}, *build_messages("a", "b")]
+    if has_parts:
+        template = template.replace("text(m) }}", "m.content[0].text }}")
+        template = template.replace("text(m) | trim", "m.content[0].text")
+        messages = [m | {"content": [{"type": "text", "text": m["content"]}]} for m in messages]
+    assert list_targets(template, {"messages": messages}) == ["b<|end|>"]
+
+
+@pytest.mark.parametrize("ending", ["{{ eot_token }}", "</answer><|pause|>", "done<|pause|>"])
+@pytest.mark.parametrize("is_table", [False, True])
+def test_an_export_stops_at_the_token_that_ends_the_targets(ending, is_table):
+    other = "<|turn|>{{ m.role }}:{{ text(m) }}<|pause|>"
+    template = build_template("<|turn|>assistant:{{ text(m) }}" + ending, other)
+    tokenizer = write_tokenizer(template)
+    files = read_tokenizer_files("tokenizer")
+    settings = json.loads(files["tokenizer_config.json"]) | {"eot_token": "<|pause|>"}
+    if is_table:
+        settings["chat_template"] = {"default": files.pop("chat_template.jinja").decode()}
+    files["tokenizer_config.json"] = json.dumps(settings).encode()
+    exported = prepare_export(files, {"model_type": "llama"})
+    assert find_end_of_turn_id(exported) == tokenizer.convert_tokens_to_ids("<|pause|>")
 
 
 def build_json_table(records):

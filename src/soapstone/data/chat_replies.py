@@ -7,6 +7,8 @@ which that cannot be shown is refused. See journal/chat-masks.md.
 import re
 from bisect import bisect_left
 from collections.abc import Sequence
+from contextlib import suppress
+from itertools import product, starmap
 from os.path import commonprefix
 from typing import Any, NamedTuple, NoReturn
 
@@ -34,13 +36,12 @@ def find_turn_syntax(
 ) -> TurnSyntax:
     """Return what `template` prints around the replies of a plain chat of two turns, or of one."""
     tokens = tuple(sorted(filter(str.strip, added_tokens), key=len, reverse=True))
-    roles = ("user", ASSISTANT_ROLE) * 2
-    messages = [{"role": r, "content": text} for r, text in zip(roles, _PROBE_TEXTS, strict=True)]
+    system, messages = _select_probe_chat(template, variables)
 
     def render_suffix(count: int, index: int, adds_prompt: bool = False) -> str:
         """Return the text after the message `index` in the chat of the first `count`."""
         try:
-            text = template.render_chat(messages[:count], variables, adds_prompt)
+            text = template.render_chat(system + messages[:count], variables, adds_prompt)
         except InvalidRecordError:
             return ""
         return text.partition(_PROBE_TEXTS[index])[2]
@@ -55,8 +56,34 @@ def find_turn_syntax(
     # If the template does not end the last reply, that reply must end with EOS itself.
     last_terminator = _cut_after_token(render_suffix(2, 1), tokens).strip()
     terminators = (inner_terminator, last_terminator or variables.get("eos_token", ""))
+    # A token that only closes the reply's text, such as </answer>, can precede the end of its turn.
+    ending = commonprefix([inner_suffix, render_suffix(2, 1).lstrip()])  # noqa: RUF071
+    user_ending = _cut_after_token(user_suffix, tokens)
+    turn_ends = [*filter(user_ending.endswith, tokens), variables.get("eos_token")]
+    if printed := [token for token in turn_ends if token and token in ending]:
+        terminators = (min(printed, key=ending.find),) * 2
     header = _REASONING_START.split(shared[len(user_suffix) :])[0]
     return TurnSyntax(header, tuple(dict.fromkeys(filter(None, terminators))), tokens)
+
+
+def _select_probe_chat(
+    template: ChatTemplate, variables: dict[str, Any]
+) -> tuple[list[Message], list[Message]]:
+    """Return the system messages and the two turns of the plainest chat that `template` prints."""
+
+    def build_chat(has_parts: bool, has_system: bool) -> tuple[list[Message], list[Message]]:
+        roles = ("system", *("user", ASSISTANT_ROLE) * 2)
+        messages = [
+            {"role": role, "content": [{"type": "text", "text": text}] if has_parts else text}
+            for role, text in zip(roles, ("system", *_PROBE_TEXTS), strict=True)
+        ]
+        return messages[:has_system], messages[1:]
+
+    for system, messages in starmap(build_chat, product((False, True), repeat=2)):
+        with suppress(InvalidRecordError):
+            if _PROBE_TEXTS[1] in template.render_chat(system + messages[:2], variables):
+                return system, messages
+    return build_chat(has_parts=False, has_system=False)
 
 
 def _cut_after_token(text: str, tokens: Sequence[str]) -> str:

@@ -50,6 +50,8 @@ def find_templates(files: Files) -> dict[str, str]:
     stated = json.loads(files.get(SETTINGS_NAME, b"{}")).get("chat_template") or []
     if isinstance(stated, str):
         return {"default": stated}
+    if isinstance(stated, dict):
+        return templates | stated
     return templates | {item["name"]: item["template"] for item in stated}
 
 

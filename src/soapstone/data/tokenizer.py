@@ -84,6 +84,7 @@ class ExportedTokenizer(NamedTuple):
 
     The last `trailing_added_count` ids are added tokens. `warning` is for the submitting user.
     With `is_rounded`, `files` may break ties between Unigram scores differently from the source.
+    `loaded` is the tokenizer as Transformers runs it, if it has a vocabulary.
     """
 
     files: Files
@@ -91,6 +92,7 @@ class ExportedTokenizer(NamedTuple):
     trailing_added_count: int = 0
     warning: str | None = None
     is_rounded: bool = False
+    loaded: LoadedTokenizer | None = None
 
 
 def prepare_export(
@@ -123,6 +125,7 @@ def _prepare_export(
         loaded.trailing_added_count,
         _OTHER_IDS_WARNING if loaded.differs_from_file else None,
         loaded.is_export_rounded,
+        loaded,
     )
 
 

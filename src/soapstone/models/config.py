@@ -146,7 +146,7 @@ def attach_tokenizer(
         attachments=split_files(exported.files)[0],
         tokenizer_hashes=hash_files(files),
         has_exact_pipeline=bool(exported.files),
-        end_of_turn_id=find_end_of_turn_id(exported.files),
+        end_of_turn_id=find_end_of_turn_id(exported),
     )
 
 

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from soapstone.data.tokenizer import prepare_export
 from soapstone.data.tokenizer_files import CONFIG_NAME, SETTINGS_NAME, Files, write_files
 from soapstone.graph.graph import Graph
 from soapstone.models.ancestor_file import write_ancestors
@@ -93,7 +94,7 @@ def write_small_files(
     if job.data.has_masks or job.data.unmasked_parts:
         end_of_turn_id = job.model.end_of_turn_id
         if end_of_turn_id is None and not is_node:  # Earlier releases did not store it.
-            end_of_turn_id = find_end_of_turn_id(files)
+            end_of_turn_id = find_end_of_turn_id(prepare_export(files, job.model.config))
     write_files(files, directory)
     if (text := build_generation_config(job, files, end_of_turn_id)) is not None:
         (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())

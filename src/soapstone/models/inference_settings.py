@@ -5,8 +5,8 @@ from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
-from soapstone.data.tokenizer import find_special_token_ids
-from soapstone.data.tokenizer_files import PIPELINE_NAME, SETTINGS_NAME, Files
+from soapstone.data.tokenizer import ExportedTokenizer, find_special_token_ids
+from soapstone.data.tokenizer_files import SETTINGS_NAME, Files
 from soapstone.models.attachments import find_generation_config
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError
@@ -54,27 +54,22 @@ def build_generation_config(
     return text if updated == values else json.dumps(updated, indent=2) + "\n"
 
 
-def find_end_of_turn_id(files: Files) -> int | None:
-    """Return the added token with which the chat template of `files` ends a reply, if any."""
-    from tokenizers import Tokenizer
-
+def find_end_of_turn_id(tokenizer: ExportedTokenizer) -> int | None:
+    """Return the added token with which `tokenize --chat` ends a reply, if there is one."""
     from soapstone.data.chat import ChatConverter
 
-    if not (ids := find_special_token_ids(files)):
+    if (loaded := tokenizer.loaded) is None:
         return None
-    tokenizer = Tokenizer.from_buffer(files[PIPELINE_NAME])
-    special_tokens = {
-        key.removesuffix("_id"): tokenizer.id_to_token(n) for key, n in ids.items() if n is not None
-    }
-    added_ids = {token.content: n for n, token in tokenizer.get_added_tokens_decoder().items()}
+    ids = {token["content"]: token["id"] for token in json.loads(loaded.pipeline)["added_tokens"]}
     try:
-        converter = ChatConverter(files, special_tokens, list(added_ids), datetime.now())
+        converter = ChatConverter(tokenizer.files, loaded.special_tokens, list(ids), datetime.now())
     except InputError:
         return None
+    syntax = converter.syntaxes["default"]
+    tokens = (next(filter(text.endswith, syntax.added_tokens), "") for text in syntax.terminators)
     # A template may end the last reply with EOS, which stops generation anyway.
-    terminators = converter.syntaxes["default"].terminators
-    end_ids = [added_ids[text] for text in terminators if text in added_ids]
-    return min(end_ids, key=lambda token_id: token_id == ids[_EOS_KEY], default=None)
+    end_ids = (ids[token] for token in tokens if token)
+    return min(end_ids, key=lambda token_id: token_id == loaded.eos_token_id, default=None)
 
 
 def extend_config_length(config: dict[str, Any], sequence_length: int) -> dict[str, Any]:
