@@ -18,7 +18,6 @@ def check_attention_scores(job: Job, graph: Graph, step: int, totals: StepTotals
                 f"step {step}: the attention scores of {operator.name} exceed "
                 f"{operator.max_score:g} for {query_count} pairs of a token and a head, so the "
                 f"gradient would be mostly rounding error in training.precision = {job.precision}. "
-                "Continue with --resume-from and --set training.precision=fp32, or start a job "
-                "whose model.init_from is an export, which computes such layers' attention in "
-                "float32. If the scores grew in training, also lower optimizer.learning_rate"
+                "Continue with --resume-from and --set training.precision=fp32. If the scores "
+                "grew in training, also lower optimizer.learning_rate"
             )
