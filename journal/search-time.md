@@ -58,8 +58,7 @@ On 100 small problems, against the best of five variants, the mean loss was 2.0%
 In the loss of 16%, three nodes joined nine behind uplinks of 1 Gb/s. They are as fast as four of the nine, so the smaller cluster is none of the searched sets of nodes. Nothing guarantees that it is.
 
 A small problem gets 10 to 60 simulations, because its default search lasts one step of a job of 100. Its best plan is often 1 to 3% ahead of the second, and the winners are spread over the whole search.
-No ordering by estimates with an error of 5% can guarantee 1% with so few. The same chance decides a case of two nodes that a test had required: 4 of 6 seeds find its optimum, and 5 of 6 did before. It is now an expected failure.
-There, a commit shares the single core with the tasks, which the estimator omits: 0.18 s against 0.29 s.
+No ordering by estimates with an error of 5% can guarantee 1% with so few. The same chance decides a case of two nodes that a test had required: 4 of 6 seeds find its optimum, and 5 of 6 did before. A [missing move](bugs/search-misses-idle-node.md) turned out to be the cause.
 
 ### What failed
 

@@ -10,7 +10,7 @@ from soapstone.planner.layout import RecomputationScope
 from soapstone.planner.planning import plan_job, search_nodes
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
-from soapstone.planner.search.finalists import get_default_seconds, simulate_strategy
+from soapstone.planner.search.finalists import _Search, get_default_seconds, simulate_strategy
 from soapstone.planner.search.moves import Proposer
 from soapstone.planner.search.shapes import LayoutBuilder, Shape
 from soapstone.planner.search.space import BASELINE_NAMES, Space
@@ -34,7 +34,7 @@ def get_step_seconds(job, cluster, name="search", seconds=None):
 
 @pytest.mark.parametrize(
     ("batch_size", "options"),
-    [*product([1, 4], [{}, SLOW_NETWORK]), (4, {"gflops_per_core": [40.0, 130.0]})],
+    list(product([1, 4], [{}, SLOW_NETWORK, {"gflops_per_core": [40.0, 130.0]}])),
 )
 @pytest.mark.parametrize("overrides", [{}, {"checkpoint": FULL_STATE}], ids=["log", "full_state"])
 def test_the_search_finds_the_brute_force_optimum(options, batch_size, overrides):
@@ -97,6 +97,19 @@ def test_more_time_never_gives_a_slower_plan():
     seconds = [get_step_seconds(job, cluster, seconds=budget) for budget in (0, 0.3, 0.8, 2)]
     assert seconds == sorted(seconds, reverse=True)
     assert seconds[-1] < seconds[0]
+
+
+def test_a_short_search_of_a_wide_job_keeps_its_time():
+    job = describe_job(4096, 16, sequence_length=32768, batch_size=2, last_step=10_000)
+    problem = Problem(job, describe_cluster(32, cores=8, memory_bytes=256 * GIB))
+    step_seconds = []
+    for seconds in (1.5, 3.0):
+        explorer = Explorer(problem, "search")
+        search = _Search(explorer)
+        search.run(seconds)
+        assert explorer.effort + search._effort <= seconds
+        step_seconds.append(search.best.simulation.step_seconds)
+    assert step_seconds[1] <= step_seconds[0]
 
 
 def test_small_nodes_do_not_change_the_plan():

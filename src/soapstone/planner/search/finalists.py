@@ -29,6 +29,7 @@ from soapstone.spec.plan import Phase, Schedule, Stage, Strategy
 MIN_SEARCH_SECONDS = 0.3
 MAX_DEFAULT_SEARCH_SECONDS = 45.0
 _BASELINE_SEARCH_SECONDS = 2.0
+_MAX_UNBOUNDED_SECONDS = 1.0
 _FEW_NODE_COUNT = 4
 _FEW_NODE_GAIN = 0.05
 """On few nodes, a long search saves about this part of a job (journal/churn-profile.md)."""
@@ -115,10 +116,10 @@ def _record_failure(explorer: Explorer, candidate: Candidate, error: DoesNotFitE
 def search_strategy(
     problem: Problem, name: SearchName = "search", seed: int = 0, seconds: float | None = None
 ) -> Finalist:
-    """Return the fastest strategy found in about `seconds`, or raise InputError if none fits.
+    """Return the fastest strategy found in `seconds` of effort, or raise InputError if none fits.
 
     Estimates and simulations take turns. `seconds` only decides where their sequence ends, so more
-    time never gives a slower plan.
+    time never gives a slower plan. It does not end before one plan fits.
     """
     search = _Search(Explorer(problem, name, seed))
     try:
@@ -152,15 +153,21 @@ class _Search:
         default_seconds = MIN_SEARCH_SECONDS
         while explorer.explore(min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
+            if not self._has_time(max(explorer.effort, get_effort(problem, first)), seconds):
+                return
             default_seconds = get_default_seconds(problem, first.estimate.step_seconds)
             if explorer.builder.is_baseline:
                 default_seconds = min(default_seconds / 4, _BASELINE_SEARCH_SECONDS)
         for candidate in iterate_attempts(explorer, self._errors):
+            if not self._has_time(get_effort(problem, candidate), seconds):
+                return
             if self._simulate_candidate(candidate):
                 break
         if self.best is None:
             raise build_fit_error(problem, self._errors.values())
         if not explorer.builder.is_baseline:
+            if not self._has_time(2 * get_effort(problem, candidate), seconds):
+                return
             self._simulate_unequal_shards(candidate)
         seconds = default_seconds if seconds is None else seconds
         if not (explorer.builder.is_baseline or self._simulate_regular(candidate, seconds)):
@@ -174,6 +181,30 @@ class _Search:
                 return
             if not self._simulate_candidate(candidate := best):
                 _record_failure(explorer, best, self._errors[best.layout])
+
+    def _has_time(self, effort: float, seconds: float | None) -> bool:
+        """Return whether the first part of a search of `seconds` may spend a further `effort`.
+
+        Once that part is long, a plan that is cheap to simulate comes first, so that it can end.
+        """
+        explorer = self._explorer
+        if seconds is None or explorer.effort + self._effort + effort <= _MAX_UNBOUNDED_SECONDS:
+            return True
+        if self.best is None and (cheap := self._choose_cheap_candidate()):
+            self._simulate_candidate(cheap)
+        return self.best is None or explorer.effort + self._effort + effort <= seconds
+
+    def _choose_cheap_candidate(self) -> Candidate | None:
+        """Return the best new candidate that should fit, among the fastest to simulate."""
+        explorer = self._explorer
+        efforts = [
+            (candidate, get_effort(self._problem, candidate))
+            for candidate in explorer.list_ranked()
+            if candidate.estimate.memory_ratio <= explorer.memory_limit
+            and candidate.key not in self._tried
+        ]
+        limit = max(_MAX_UNBOUNDED_SECONDS, 1.5 * min((e for _, e in efforts), default=0))
+        return next((candidate for candidate, effort in efforts if effort <= limit), None)
 
     def _choose_candidate(self) -> Candidate | None:
         """Return the most promising untried candidate. Later, every other one is near the best."""

@@ -142,7 +142,7 @@ class Proposer:
         return layout._replace(stages=tuple(stages), cuts=())
 
     def _divide_stage(self, layout: Layout, index: int) -> Layout | None:
-        """Give one end of a stage to another group, or to a part of its replicas."""
+        """Give one end of a stage to another group, to a part of its replicas or to idle nodes."""
         stage = layout.stages[index]
         random = self._random
         start, stop = layout.cuts[index : index + 2]
@@ -150,10 +150,14 @@ class Proposer:
             return None
         other = random.choice(layout.stages)
         if other.group is stage.group:
-            if (size := random.randrange(len(stage.group.replicas))) == 0:
+            if size := random.randrange(len(stage.group.replicas)):
+                replicas = stage.group.replicas[size:]
+                layout = self._replace_groups(layout, {stage.group: stage.group.replicas[:size]})
+            elif len(idle_nodes := self._list_idle_nodes(layout)) >= stage.group.width:
+                replicas = self._builder.form_replicas(idle_nodes, stage.group.width)
+            else:
                 return None
-            other = stage._replace(group=self._builder.groups[stage.group.replicas[size:]])
-            layout = self._replace_groups(layout, {stage.group: stage.group.replicas[:size]})
+            other = stage._replace(group=self._builder.groups[replicas])
         pair = (other, layout.stages[index])[:: random.choice([1, -1])]
         cut = start + 1 if pair[0] is other else stop - 1
         cuts = (*layout.cuts[: index + 1], cut, *layout.cuts[index + 1 :])
