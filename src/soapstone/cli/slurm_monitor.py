@@ -29,13 +29,14 @@ def follow_saved_job(
     """Return the result of `follower.follow(monitor)`, once the job's steps are saved.
 
     If the job must leave `allocation` or cannot continue on it, it is saved and marked for a
-    requeue. The first case raises KeyboardInterrupt, like any other interruption of `train`.
+    requeue. So is a finished job without time for its export. Leaving raises KeyboardInterrupt,
+    like any other interruption of `train`.
     """
 
     def check_job(status: JobStatus | None, _: ProgressDisplay) -> None:
         save_count = saves.pending_count
         reason = allocation and allocation.find_stop_reason(saves.longest_seconds, save_count)
-        if reason is not None and not (status and status.is_final):
+        if reason is not None:  # A finished job is followed only while it has work left.
             raise _StopError(reason)
         if status is not None:
             with suppress(ClusterUnavailableError):
@@ -69,4 +70,10 @@ def follow_saved_job(
         allocation.needs_requeue = not isinstance(error, InputError)
         raise
     allocation.is_saved = save_job()
+    export_seconds = saves.longest_seconds  # An export has a third of a save's bytes.
+    is_late = allocation.get_remaining_seconds() < REQUEUE_SECONDS + export_seconds
+    if is_late and status.state == "finished":
+        display.show_message("the export is left to the next allocation: the time limit is near")
+        allocation.needs_requeue = True
+        raise KeyboardInterrupt
     return status

@@ -2,12 +2,14 @@
 
 import re
 import uuid
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
 from soapstone.client import Client
+from soapstone.data.roots import is_url
 from soapstone.data.urls import get_absolute_url
 from soapstone.jobs.compare import list_changes
 from soapstone.outputs.directory import OutputDirectory
@@ -104,6 +106,16 @@ def relocate_initial_state(directory: OutputDirectory, job: Job) -> Job:
         second_moment=relocate_files(state.second_moment),
     )
     return replace(job, initial_state=state)
+
+
+def relocate_saves(directory: OutputDirectory, job_id: str, job: Job) -> Job:
+    """Return `job` with the present location of its saves, if they have moved with `directory`."""
+    url = job.checkpoint.backup_url or ""
+    is_save_path = not is_url(url) and Path(url).name == directory.saves_path.name
+    if not (is_save_path and (directory.saves_path / job_id).is_dir()):
+        return job
+    url = get_absolute_url(str(directory.saves_path))
+    return replace(job, checkpoint=replace(job.checkpoint, backup_url=url))
 
 
 def _read_identity(directory: OutputDirectory) -> _JobIdentity:

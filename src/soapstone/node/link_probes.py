@@ -1,33 +1,35 @@
-"""Tests which other nodes' stores this node can connect to."""
+"""Tests which other nodes' stores this node can exchange data with."""
 
 import asyncio
 import random
 from collections.abc import Mapping
+from contextlib import closing, suppress
 
-from soapstone.storage.messages import STORE_LABEL
+from soapstone.storage.messages import STORE_LABEL, Echo
 from soapstone.transport.address import Address
 from soapstone.transport.channel import open_channel
 
 PACING_SECONDS = 0.01
 """A probe starts when another one has ended, or after this time."""
+PAYLOAD_BYTES = 16 << 10
+"""It fills a jumbo frame. A link with a wrong MTU passes the small packets of a handshake."""
 
 
 async def list_unreached_stores(
     addresses: Mapping[str, Address], secret: str, timeout_seconds: float
 ) -> tuple[str, ...]:
-    """Return the names of the `addresses` at which no store completes the handshake.
+    """Return the names of the `addresses` at which no store echoes a payload.
 
     The timeout begins again whenever a probe ends, so that a busy machine reports no false failure.
     """
     reached_names = set()
 
     async def probe_store(name: str) -> None:
-        try:
-            channel = await open_channel(addresses[name], secret, STORE_LABEL, None)
-        except OSError:
-            return
-        channel.close()
-        reached_names.add(name)
+        with suppress(OSError):
+            with closing(await open_channel(addresses[name], secret, STORE_LABEL, Echo)) as channel:
+                channel.send(Echo(bytes(PAYLOAD_BYTES)))
+                await channel.receive()
+            reached_names.add(name)
 
     pending: set[asyncio.Task[None]] = set()
 

@@ -144,6 +144,12 @@ class ReadZeros(StoreMessage, frozen=True):
     byte_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_ZERO_BYTES)]
 
 
+class Echo(StoreMessage, frozen=True):
+    """Is answered by itself, to test that a link carries full-size packets in both directions."""
+
+    payload: bytes
+
+
 class FollowBackup(StoreMessage, frozen=True):
     """Hands the connection to the node's backup service (`node.backup_messages`)."""
 

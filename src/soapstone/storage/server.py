@@ -50,6 +50,7 @@ _Request = (
     | messages.CheckChains
     | messages.ListChunks
     | messages.ReadZeros
+    | messages.Echo
     | messages.FollowBackup
 )
 
@@ -178,6 +179,9 @@ class StoreServer:
         if isinstance(request, messages.ListChunks):
             holding = self._store.get_holding(request.job_id, request.key)
             connection.send(messages.ChunksListed(holding.chunks))
+            return
+        if isinstance(request, messages.Echo):
+            connection.send(request)
             return
         if isinstance(request, messages.ReadZeros):
             _send_zeros(connection, request.byte_count)
