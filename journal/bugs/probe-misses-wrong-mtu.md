@@ -6,7 +6,7 @@
 
 **Cause.** A probe only completed the handshake, whose packets are small. No link counted as failed, so every attempt mixed the racks again.
 
-**Fix.** A probe has the store echo 16 KiB, which fills a jumbo frame in each direction.
+**Fix.** A probe has the store echo 16 KiB, which fills a jumbo frame in each direction. The script's job then continued on one rack, and `doctor` named both racks.
 
 **Cost.** One more round trip and 32 KiB for each probe, or 15 MiB for a node that probes 480 others. Probes run only after a fault.
 

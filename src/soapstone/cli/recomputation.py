@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from soapstone.cli import options
 from soapstone.cli.connection import connect_job, create_client, is_train_directory, open_job
 from soapstone.cli.pause_timer import PauseTimer
-from soapstone.cli.stored_job import relocate_initial_state
+from soapstone.cli.stored_job import relocate_initial_state, relocate_saves
 from soapstone.client import Client
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
@@ -170,7 +170,8 @@ def _open_computing_job(
         if recomputation is None or not recomputation.is_active or not recomputation.previous:
             client.pause_job(job_id)
         specification = client.get_specification(job_id)
-        if (job := relocate_initial_state(directory, specification.job)) != specification.job:
+        job = relocate_saves(directory, job_id, specification.job)
+        if (job := relocate_initial_state(directory, job)) != specification.job:
             client.update_job(job_id, replace(specification, job=job))
         plan = client.get_plan(job_id)
         stored_count = len(client.list_nodes())
