@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.stragglers.delays import Part
+from tests.support.simulation import training
 from tests.support.simulation.slow_parts import SlowPartModel
 from tests.support.simulation.world import build_node
 
@@ -129,3 +130,24 @@ def test_a_worker_that_was_slow_at_its_join_is_replaced_by_a_faster_idle_node(mo
     model.factors["node0", Part.CPU] = 10
     assert model.start_job(max_nodes=1).outline.nodes != ("node0",)
     assert model.steps[0][1].outline.nodes == ("node0",)
+
+
+def test_a_like_node_replaces_a_slow_one_although_the_simulation_shows_no_gain(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 3)
+    name = model.start_job("data", max_nodes=2).outline.nodes[0]
+    plan_job = training.plan_job
+    monkeypatch.setattr(
+        training, "plan_job", lambda *inputs: replace(plan_job(*inputs), running_step_seconds=1.0)
+    )
+    model.factors[name, Part.CPU] = 10
+    assert name not in model.run_steps(MAX_SLOW_STEP_COUNT + 1)[-1][1].outline.nodes
+
+
+@pytest.mark.parametrize("name", ["node0", "node1", "node2"])
+def test_the_restart_loads_no_chunk_from_the_slow_node(monkeypatch, name):
+    model = SlowPartModel(monkeypatch, 1, 4)
+    model.start_job("data")
+    model.factors[name, Part.DISK_WRITES] = 10
+    _, run = model.run_steps(MAX_SLOW_STEP_COUNT + 1)[-1]
+    holders = [shard.holders for source in run._start.sources for shard in source.shards]
+    assert {names.index(name) for names in holders if name in names} == {1}

@@ -10,7 +10,8 @@ def find_first_lasting_step(part, factors, healthy_seconds):
     """Return the number of the first step with a straggler. Each is `factors` times as long."""
     detector = StragglerDetector()
     for step, factor in enumerate(factors, 1):
-        delays = [Delay("a", part, factor, (factor - 1) * healthy_seconds, "")] * (factor > 1)
+        delay = Delay("a", part, factor, (factor - 1) * healthy_seconds, "", is_severe=factor > 5)
+        delays = [delay] * (factor > 1)
         if detector.add_step(delays, factor * healthy_seconds, ["a"], 0.0)[0]:
             return step
     return None
@@ -20,7 +21,7 @@ def find_first_lasting_step(part, factors, healthy_seconds):
     ("part", "factors", "healthy_seconds", "expected_step"),
     [
         (Part.LINK, [10] * 9, 0.2, 3),
-        (Part.LINK, [10] * 9, 0.05, 7),
+        (Part.LINK, [10] * 9, 0.025, 7),
         (Part.LINK, [10] * 9, 60, 3),
         (Part.CPU, [10] * 9, 2.5, 3),
         (Part.CPU, [10] * 9, 15, 1),
@@ -31,7 +32,7 @@ def find_first_lasting_step(part, factors, healthy_seconds):
     ],
     ids=[
         "three steps",
-        "three seconds",
+        "short steps",
         "long steps",
         "short CPU steps",
         "long CPU step",

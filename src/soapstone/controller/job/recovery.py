@@ -176,7 +176,7 @@ class StartAttempt:
         checkpoint = self.source.stored.checkpoint
         parts = split_placement(survey.get_placement(checkpoint), outline.owned_chunks)
         sources = [
-            survey.build_location(checkpoint.key, shards, reader=name)
+            survey.build_location(checkpoint.key, shards, name, self.avoided_nodes)
             for name, shards in zip(outline.nodes, parts, strict=True)
         ]
         row = checkpoint.row

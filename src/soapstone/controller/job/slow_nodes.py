@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from math import inf
 from statistics import median_low
 
+from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.avoidance import Avoidance
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.plans import PlanSelector, is_worth_restart
@@ -18,10 +19,13 @@ from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.records.specification import SpecificationCache
 from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
 from soapstone.controller.stragglers.delays import MIN_DELAY_FRACTION
-from soapstone.controller.stragglers.detector import SEVERE_FACTOR, Straggler, StragglerDetector
+from soapstone.controller.stragglers.detector import Straggler, StragglerDetector
 from soapstone.protocol.speed import Speed
 
 MAX_WAIT_FRACTION = 0.95
+MIN_SPARE_SPEED_RATIO = 0.6
+"""Nodes are alike if their profiles differ by less, as the probes of equal machines do."""
+
 FURTHER_SLOWDOWN_FACTOR = 2.0
 """Workers that a comparison has kept are compared at once if they become this much slower."""
 
@@ -66,7 +70,7 @@ class SlowNodePolicy:
         for name in healthy_names:
             self._avoidance.remove_slow_node(name)
             membership.speeds.forget_node(name)
-        severe_names = {delay.name for delay in run.delays if delay.factor > SEVERE_FACTOR}
+        severe_names = {delay.name for delay in run.delays if delay.is_severe}
         severe_names -= {item.delay.name for item in stragglers}
         self._plans.suspect_names = severe_names.intersection(run.outline.nodes)
         stragglers = self._select_stragglers(run, stragglers)
@@ -85,13 +89,7 @@ class SlowNodePolicy:
         """
         if (outline := self._plans.pop_eviction()) is None or not self._compared:
             return None
-        wait_fraction = min(MAX_WAIT_FRACTION, max(item.wait_fraction for item in self._compared))
-        seconds = (outline.running_step_seconds or 0.0) / (1 - wait_fraction)
-        if any(item.delay.speed != Speed() for item in self._compared):
-            # A simulation can overrate a slow link, so the measured steps limit the gain.
-            usual_seconds = self._detector.meter.usual_step_seconds or inf
-            scale = max(1.0, outline.step_seconds / usual_seconds)
-            seconds = min(seconds, scale * max(item.step_seconds for item in self._compared))
+        seconds = self._estimate_running_seconds(run, outline)
         if not is_worth_restart(
             outline, seconds, MIN_RELATIVE_GAIN, step_count, run.restart_seconds
         ):
@@ -101,15 +99,40 @@ class SlowNodePolicy:
             return None
         return Restart("starting", f"leaving out the slow node {names[0]}", keeps_workers=True)
 
+    def _estimate_running_seconds(self, run: Run, repair: PlanOutline) -> float:
+        """Return the step time with the compared workers, on the scale of `repair.step_seconds`.
+
+        If like nodes replace them, the measured delay is the gain, whatever the simulation says.
+        """
+        compared = self._compared
+        usual_seconds = self._detector.meter.usual_step_seconds or inf
+        measured_seconds = max(item.step_seconds for item in compared)
+        wait_fraction = min(MAX_WAIT_FRACTION, max(item.wait_fraction for item in compared))
+        seconds = (repair.running_step_seconds or 0.0) / (1 - wait_fraction)
+        if any(item.delay.speed != Speed() for item in compared):
+            # A simulation can overrate a slow link, so the measured steps limit the gain.
+            seconds = min(seconds, measured_seconds * max(1, repair.step_seconds / usual_seconds))
+        known = self._context.membership.known
+        old_names, new_names = set(run.outline.nodes), set(repair.nodes)
+        old_gflops, new_gflops = (
+            sum(node.cores * node.gflops_per_core for node in map(known.__getitem__, names))
+            for names in (old_names - new_names, new_names - old_names)
+        )
+        if len(new_names) < len(old_names) or new_gflops < MIN_SPARE_SPEED_RATIO * old_gflops:
+            return seconds
+        delay_seconds = min(compared[0].delay.seconds, measured_seconds - usual_seconds)
+        fraction = min(MAX_WAIT_FRACTION, max(wait_fraction, delay_seconds / measured_seconds))
+        return max(seconds, repair.step_seconds / (1 - fraction))
+
     def _select_stragglers(self, run: Run, stragglers: Sequence[Straggler]) -> list[Straggler]:
         """Return one straggler for each node that can be left out, and one end of each link.
 
         The end that has been slow for longer is the likelier cause, and a holder is cheaper to try.
         """
 
-        def rank_straggler(item: Straggler) -> tuple[int, bool, float, str]:
+        def rank_straggler(item: Straggler) -> tuple[int, bool, str]:
             delay = item.delay
-            return -item.step_count, delay.name in run.outline.nodes, -delay.seconds, delay.name
+            return -item.step_count, delay.name in run.outline.nodes, delay.name
 
         selected: dict[str, Straggler] = {}
         for item in sorted(stragglers, key=rank_straggler):
@@ -117,7 +140,7 @@ class SlowNodePolicy:
             is_explained = delay.name in selected or not delay.peers.isdisjoint(selected)
             if not is_explained and self._avoidance.can_omit_node(delay):
                 selected[delay.name] = item
-        return list(selected.values())
+        return sorted(selected.values(), key=lambda item: -item.delay.seconds)
 
     def _request_comparison(self, run: Run, stragglers: list[Straggler]) -> None:
         """Have the planner simulate the job with and without as many `stragglers` as it can spare.

@@ -5,7 +5,7 @@ use `get_availability`, and treat `NOT_COUNTED` as neither available nor missing
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from enum import Enum, auto
 
 from soapstone.controller.job_context import JobContext
@@ -233,11 +233,15 @@ class Survey:
         )
 
     def build_location(
-        self, key: StateKey, shards: Iterable[ChunkShard], reader: str | None = None
+        self,
+        key: StateKey,
+        shards: Iterable[ChunkShard],
+        reader: str | None = None,
+        avoided_nodes: Container[str] = (),
     ) -> StateLocation:
         """Return where to read `shards`: from node `reader` itself first, doubtful nodes last.
 
-        A leaving node's link is left to the chunks that no other node has.
+        Leaving nodes and the slow `avoided_nodes` serve only the chunks that no other node has.
         """
         membership = self._context.membership
 
@@ -245,7 +249,8 @@ class Survey:
 
         def rank_holder(name: str) -> tuple[bool, ...]:
             has_problem = membership.get_problem(name) is not None
-            return name in unlinked, has_problem, name != reader, name in membership.leaving
+            is_spared = name in membership.leaving or name in avoided_nodes
+            return name in unlinked, has_problem, name != reader, is_spared
 
         ordered = tuple(
             ChunkShard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards

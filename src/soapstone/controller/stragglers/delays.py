@@ -26,6 +26,13 @@ MIN_DELAY_FRACTION = 0.1
 MIN_WRITE_SLOWDOWN_FACTOR = 2.0
 """Both holders write the same bytes, so disks are compared more precisely than other parts."""
 
+SEVERE_FACTOR = 5.0
+SEVERE_STEP_FACTOR = 1.5
+"""A delay is severe if its part, or the whole step, takes these multiples of the usual time.
+
+A part that is ten times slower can seem half as slow, since its timing includes other work.
+"""
+
 PROFILE_LINK_FRACTION = 0.5
 """A healthy link carries a copy at no less than this fraction of the rate measured at join."""
 
@@ -64,6 +71,7 @@ class Delay(NamedTuple):
     speed: Speed = Speed()
     peers: frozenset[str] = frozenset()
     is_certain: bool = True
+    is_severe: bool = False
 
 
 class _Timing(NamedTuple):
@@ -160,7 +168,12 @@ class DelayMeter:
                 is_certain=first.is_certain or delay.is_certain,
             )
         min_seconds = max(MIN_DELAY_SECONDS, MIN_DELAY_FRACTION * step_seconds)
-        delays = [delay for delay in merged.values() if delay.seconds > min_seconds]
+        is_step_slow = step_seconds > SEVERE_STEP_FACTOR * (self.usual_step_seconds or inf)
+        delays = [
+            delay._replace(is_severe=is_step_slow or delay.factor > SEVERE_FACTOR)
+            for delay in merged.values()
+            if delay.seconds > min_seconds
+        ]
         if not delays and any(work.step_seconds for work in works):
             self._step_seconds.append(step_seconds)
         return sorted(delays, key=lambda delay: -delay.seconds)

@@ -13,9 +13,8 @@ from soapstone.controller.nodes.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SEC
 from soapstone.controller.stragglers.delays import Delay, DelayMeter, Part
 
 MIN_SLOW_STEP_COUNT = 3
-SEVERE_FACTOR = 5.0
-MIN_LOST_SECONDS = 3.0
-"""A part that is `SEVERE_FACTOR` times slower must have cost this much, about one restart."""
+MIN_LOST_SECONDS = 1.5
+"""A severe delay must have cost this much, which is about the shortest restart."""
 
 MIN_SLOW_SECONDS = 20.0
 """The duration of the steps after which a milder or an intermittent delay lasts."""
@@ -54,8 +53,7 @@ class _Episode:
 
         A CPU's speed is a mean over the step, so one step suffices if it is long without the delay.
         """
-        is_severe = delay.factor > SEVERE_FACTOR
-        self._severe_count = is_severe * (1 + self._severe_count * (not self.normal_count))
+        self._severe_count = delay.is_severe * (1 + self._severe_count * (not self.normal_count))
         self.normal_count = 0
         self._step_count += 1
         self._seconds += step_seconds
