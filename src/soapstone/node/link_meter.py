@@ -25,6 +25,9 @@ BUSY_COST_RATIO = 1.4
 """What a byte costs cores that compute, over what it costs idle ones (journal/simulator.md)."""
 
 SATURATED_FRACTION = 0.8
+LOADED_FRACTION = 0.25
+"""A host is under load if other processes' user time exceeds this part of its busy time."""
+
 UPLINK_LIMIT_FRACTION = 0.65
 """A rate from other racks below this part of the rate within the rack is charged to the uplink."""
 
@@ -36,6 +39,7 @@ class _Counters(NamedTuple):
     busy_seconds: float
     sent_bytes: float
     received_bytes: float
+    other_user_seconds: float
 
 
 def find_interface(local_host: str) -> str | None:
@@ -66,6 +70,7 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
             network_cpu_seconds_per_gb=_get_cpu_seconds_per_gb(load),
             round_trip_ms=round_trip_ms,
             cross_rack_round_trip_ms=remote_round_trip_ms,
+            is_loaded=load.other_user_seconds > LOADED_FRACTION * load.busy_seconds,
         )
         if not remote:
             return links
@@ -157,4 +162,6 @@ def _read_counters(interface: str | None) -> _Counters:
     if network is None:
         raise OSError(f"network interface {interface} has no counters")
     busy_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal
-    return _Counters(time.monotonic(), busy_seconds, network.bytes_sent, network.bytes_recv)
+    byte_counts = network.bytes_sent, network.bytes_recv
+    other_user_seconds = cpu.user + cpu.nice - os.times().user
+    return _Counters(time.monotonic(), busy_seconds, *byte_counts, other_user_seconds)

@@ -33,6 +33,8 @@ UNKNOWN_LINK_GBIT_S = 1.0
 FAILED_DISK_MB_S = 100.0
 DISK_WRITE_COUNT = 4
 DISK_PROBE_SECONDS = 0.1
+# A repeated probe must not take the last space from a job's step.
+MIN_DISK_PROBE_FREE_BYTES = 1 << 30
 
 
 def get_core_count(options: NodeOptions) -> int:
@@ -42,8 +44,11 @@ def get_core_count(options: NodeOptions) -> int:
     return len(options.cores) if options.cores else count_usable_cpus()
 
 
-def measure_disk_write(disk: Disk) -> float:
-    """Return the MB/s of the fastest of a few direct writes of a buffer, each with its fsync."""
+def measure_disk_write(disk: Disk) -> float | None:
+    """Return the MB/s of the fastest of a few direct writes of a buffer, each with its fsync.
+
+    Return None if the disk fails.
+    """
     path = disk.directory / "profile"
     buffer = allocate_buffer(BUFFER_BYTES)
     with suppress(DiskError), disk.track_write():
@@ -60,7 +65,7 @@ def measure_disk_write(disk: Disk) -> float:
         finally:
             os.close(descriptor)
             path.unlink()
-    return FAILED_DISK_MB_S
+    return None
 
 
 def profile_node(
@@ -84,7 +89,7 @@ def profile_node(
         memory_bytes=options.memory_bytes or default_memory_bytes,
         **asdict(speed),
         network_gbit_s=options.network_gbit_s or link_gbit_s,
-        disk_write_mb_s=measure_disk_write(store.disk),
+        disk_write_mb_s=measure_disk_write(store.disk) or FAILED_DISK_MB_S,
         disk_bytes=disk_bytes,
         loopback=is_loopback,
         idle_memory_bytes=idle_memory_bytes,

@@ -19,6 +19,7 @@ from soapstone.node.link_meter import measure_links
 from soapstone.node.link_probes import list_unreached_stores
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.miscomputation import MiscomputationFile
+from soapstone.node.profiler import MIN_DISK_PROBE_FREE_BYTES, measure_disk_write
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
@@ -213,6 +214,10 @@ class Session:
                 except (CancelledError, RuntimeError):  # The event loop has ended.
                     return
                 links = replace(links, gflops_per_core=min(gflops, request.max_gflops_per_core))
+            disk = self.service.store.disk
+            is_idle = request.is_repeated and self.supervisor.worker_id is None
+            if is_idle and disk.free_bytes > MIN_DISK_PROBE_FREE_BYTES:
+                links = replace(links, disk_write_mb_s=measure_disk_write(disk) or 0.0)
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
 

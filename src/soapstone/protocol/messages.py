@@ -257,13 +257,15 @@ class MeasureLinks(Message, frozen=True, kw_only=True):
 
 MIN_LINK_CORRECTION_FACTOR = 2
 MIN_SPEED_CORRECTION_FACTOR = 1.25
+MIN_COST_CORRECTION_FACTOR = 1.5
 
 
 class LinksMeasured(Message, frozen=True, kw_only=True):
     """Answers `MeasureLinks` with the figures of the node's host.
 
     `min_uplink_gbit_s` is the rate of the measurement's own downloads into the rack.
-    `gflops_per_core` is 0 unless the cores were measured.
+    `gflops_per_core` and `disk_write_mb_s` are 0 unless they were measured. If it `is_loaded`,
+    other processes used the host's cores, and their time counts as the traffic's.
     """
 
     network_gbit_s: float
@@ -273,15 +275,18 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
     rack_uplink_gbit_s: float | None = None
     min_uplink_gbit_s: float = 0.0
     gflops_per_core: float = 0.0
+    disk_write_mb_s: float = 0.0
+    is_loaded: bool = False
 
     def update_node(self, node: Node) -> Node:
         """Return `node` with these figures.
 
-        A repeated measurement competes with running jobs, so it only replaces far lower rates.
+        A repeated measurement competes with running jobs, so it only replaces far worse figures.
         """
         figures = msgspec.structs.asdict(self)
-        del figures["min_uplink_gbit_s"], figures["gflops_per_core"]
         if node.round_trip_ms is None:
+            for key in ("min_uplink_gbit_s", "gflops_per_core", "disk_write_mb_s", "is_loaded"):
+                del figures[key]
             return msgspec.structs.replace(node, **figures)
         if self.gflops_per_core > MIN_SPEED_CORRECTION_FACTOR * node.gflops_per_core:
             node = msgspec.structs.replace(node, gflops_per_core=self.gflops_per_core)
@@ -294,8 +299,11 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
             else keys  # The congestion may have hidden the uplink's limit.
         ):
             keys += ["rack_uplink_gbit_s", "cross_rack_round_trip_ms"]
-        if keys and self.network_cpu_seconds_per_gb < node.network_cpu_seconds_per_gb:
+        min_factor = 1 if keys else MIN_COST_CORRECTION_FACTOR
+        if min_factor * self.network_cpu_seconds_per_gb < node.network_cpu_seconds_per_gb:
             keys.append("network_cpu_seconds_per_gb")
+        if self.disk_write_mb_s >= MIN_LINK_CORRECTION_FACTOR * node.disk_write_mb_s:
+            keys.append("disk_write_mb_s")
         return msgspec.structs.replace(node, **{key: figures[key] for key in keys})
 
 

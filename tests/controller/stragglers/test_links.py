@@ -12,7 +12,7 @@ from soapstone.controller.stragglers.links import (
     request_link_measurements,
 )
 from soapstone.controller.timeouts import Timeouts
-from soapstone.protocol.messages import Join, LinksMeasured
+from soapstone.protocol.messages import Heartbeat, Join, LinksMeasured
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Cluster
 from tests.support.engines import build_cluster
@@ -209,3 +209,23 @@ def test_an_idle_node_that_was_slow_at_its_join_measures_its_cores_again(gflops,
     membership.record_links(name, replace(LINKS, gflops_per_core=gflops))
     assert membership.members[name].node.gflops_per_core == pytest.approx(expected)
     assert bool(membership.link_version) == (expected > 40.0)
+
+
+def test_figures_that_all_nodes_measured_under_load_are_replaced_once_they_are_idle():
+    environment, membership = join_nodes(build_cluster(3).nodes)
+    disk_mb_s = 3 * membership.known["n0"].disk_write_mb_s
+    for name, member in membership.members.items():
+        membership.record_links(name, replace(LINKS, network_cpu_seconds_per_gb=12, is_loaded=True))
+        member.heartbeat = Heartbeat(worker=True)
+    request_times = []
+    for environment.now in range(1, 1000, 10):
+        environment.requests.clear()
+        for member in membership.members.values() if environment.now > 500 else ():
+            member.heartbeat = Heartbeat()
+        request_link_measurements(environment, membership)
+        for name, _ in environment.requests:
+            request_times.append(environment.now)
+            membership.record_links(name, replace(LINKS, disk_write_mb_s=disk_mb_s))
+    assert request_times == [501] * 3
+    figures = {(n.network_cpu_seconds_per_gb, n.disk_write_mb_s) for n in membership.list_usable()}
+    assert figures == {(4.0, disk_mb_s)}

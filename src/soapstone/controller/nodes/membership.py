@@ -71,6 +71,7 @@ class Member:
     is_drained: bool = False
     is_leaving: bool = False  # It has got SIGTERM, and exits once it has handed over.
     has_pooled_links: bool = False
+    has_loaded_links: bool = False  # Every measurement of its links has been under load.
     entry_counts: dict[str, int] = field(default_factory=dict)
     # When the last fence that its store has answered was sent, and when the answer came.
     last_fence_times: tuple[float, float] = (inf, -inf)
@@ -465,8 +466,11 @@ class Membership:
         """Replace the nominal network figures of node `name` by measured ones."""
         member = self.members[name]
         node = links.update_node(member.node)
-        if member.node.round_trip_ms is not None:
-            self.link_version += node != member.node
+        is_repeated = member.node.round_trip_ms is not None
+        member.has_loaded_links = links.is_loaded and (member.has_loaded_links or not is_repeated)
+        if is_repeated and node != member.node:
+            self.link_version += 1
+            self.speeds.forget_node(name)  # Its speeds are relative to the earlier profile.
         self.set_profile(node)
         member.links_due_at = self._environment.get_time()
 

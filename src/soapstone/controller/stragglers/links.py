@@ -72,7 +72,7 @@ def _repeat_all_measurements(environment: Environment, membership: Membership) -
 
 
 def _repeat_measurements(environment: Environment, members: list[Member]) -> None:
-    """Measure idle members with unusually low rates again, because a disturbance may have ended.
+    """Measure idle members again if their rates are unusually low, or were taken under load.
 
     A node that plans leave out for its speed at join has no steps that could correct it.
     """
@@ -86,7 +86,7 @@ def _repeat_measurements(environment: Environment, members: list[Member]) -> Non
     for member in measured:
         node = member.node
         is_slow = MIN_SPEED_CORRECTION_FACTOR * node.gflops_per_core < typical_gflops[node.cores]
-        is_unusual = is_slow or node.network_gbit_s <= min_gbit_s
+        is_unusual = is_slow or member.has_loaded_links or node.network_gbit_s <= min_gbit_s
         if not is_unusual or member.heartbeat.worker is not None:
             continue
         seconds = MIN_RETRY_SECONDS * 2 ** min(member.remeasurement_count, MAX_RETRY_DOUBLINGS)
