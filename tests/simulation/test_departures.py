@@ -256,6 +256,23 @@ def test_a_step_that_only_leaving_nodes_have_is_not_committed(snapshot_interval,
     assert get_latest_key(world, job_id) == StateKey(step + is_copy_in_time, generation)
 
 
+@pytest.mark.parametrize("is_orderly", [False, True])
+def test_the_last_holders_wait_for_a_host_that_is_rebooting(is_orderly):
+    world = World(seed=1, node_count=3)
+    world.queue.run_for(10)
+    if is_orderly:
+        terminate_nodes(world, ["node2"])
+    world.agents["node2"].kill()
+    world.queue.run_for(20)
+    job_id, names = store_job(world)
+    for name in names:
+        world.agents[name].terminate()
+    world.queue.run_for(60)
+    world.restart_node("node2")
+    world.run_until(lambda: not any(world.agents[name].is_alive for name in names))
+    assert count_staying_copies(world, job_id) == 1
+
+
 @pytest.mark.parametrize("slow_count", [1, 2])
 def test_a_handover_does_not_wait_for_slow_targets(slow_count):
     world = World(seed=1, node_count=2)

@@ -27,6 +27,7 @@ MAX_EXCLUSION_DOUBLINGS = 6
 SUSPICION_SECONDS = 600.0
 # Disconnections count against a node for this many times `exclusion_seconds`.
 DISCONNECTION_PERIODS = 4
+MAX_REBOOT_SECONDS = 600.0
 MAX_SETTLE_PERIODS = 5
 MAX_NAMED_NODES = 20
 
@@ -182,6 +183,7 @@ class Membership:
         self._link_description: tuple[int, str | None] = (self.version, None)
         self._departed_at = -inf
         self._lost_at: dict[str, float] = {}
+        self._left_at: dict[str, float] = {}  # For the nodes that have handed over.
         self.start_timers()
 
     def start_timers(self) -> None:
@@ -209,6 +211,7 @@ class Membership:
             self._mark_leaving(join.node.name)
         self.known[join.node.name] = join.node
         self._lost_at.pop(join.node.name, None)
+        self._left_at.pop(join.node.name, None)
         self._unjoined_names.discard(join.node.name)
         for node in unify_hosts(join, (member.join for member in self.members.values())):
             self.set_profile(node)
@@ -243,6 +246,7 @@ class Membership:
         now = self._environment.get_time()
         if name in self.leaving:
             self.leaving.remove(name)
+            self._left_at[name] = now
         else:
             self._lost_at[name] = now
             self._disconnections.add_disconnection(name, now)
@@ -273,8 +277,15 @@ class Membership:
 
     def list_returning(self) -> list[Node]:
         """Return the undrained nodes that were lost so recently that they may be reconnecting."""
-        since = self._environment.get_time() - 3 * self._timeouts.silence_seconds
-        lost_at = dict.fromkeys(self._unjoined_names, self.started_at) | self._lost_at
+        return self._list_absent(3 * self._timeouts.silence_seconds, self._lost_at)
+
+    def list_rebooting(self) -> list[Node]:
+        """Return the undrained nodes that were lost or have left within `MAX_REBOOT_SECONDS`."""
+        return self._list_absent(MAX_REBOOT_SECONDS, self._lost_at | self._left_at)
+
+    def _list_absent(self, max_seconds: float, absent_since: dict[str, float]) -> list[Node]:
+        since = self._environment.get_time() - max_seconds
+        lost_at = dict.fromkeys(self._unjoined_names, self.started_at) | absent_since
         names = {name for name, time in lost_at.items() if time > since} - self.drained
         return [self.known[name] for name in names & self.known.keys()]
 
