@@ -10,7 +10,8 @@
 ordinary save, periodically and before the allocation ends. An allocation that has done so is not idle.
 
 A new controller also suspected all steps of the node. It now leaves out those up to the last stored step before the node's stored clean time. That time
-is stored only every ten minutes, so the script's job of two minutes is still verified from step 1, about 50 steps in each allocation.
+was stored only every ten minutes, so a short allocation left none. It is now also stored whenever no job is active, as before a requeue
+(`test_the_clean_times_are_stored_once_no_job_runs`).
 
 **Cost.** No save is deleted until the recomputation has ended and no step is suspect.
 

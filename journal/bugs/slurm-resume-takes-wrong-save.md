@@ -11,6 +11,8 @@
 A tester of this fix showed the same with the job's own `backup_url` (`slurm_resume_takes_wrong_backup`). `train` now writes the file
 `train_directory` beside the saves there.
 
-**What remains.** A save on S3, or a copy of one, does not name its directory.
+That file is now written to S3 too. `train` and `verify DIR` also write it when they find a wrong step, which covers backups without Slurm, and a moved directory.
 
-**Test.** `test_a_save_gets_the_verdict_of_its_directory` in `tests/jobs/test_origin_verdict.py`.
+**What remains.** A copy of a backup does not name its directory.
+
+**Test.** `test_a_save_gets_the_verdict_of_its_directory` in `tests/jobs/test_origin_verdict.py`, and `test_a_save_on_s3_names_its_directory` in `tests/data/test_s3.py`.

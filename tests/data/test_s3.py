@@ -1,16 +1,24 @@
 """Backups and reads on an S3 server that fails, expires credentials or limits rights."""
 
 import math
+import queue
+import threading
 from itertools import count
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
-from soapstone.data import file_status, files, listing, retries
+from soapstone.cli.save_owner import find_save_owner, record_save_owner
+from soapstone.data import file_status, files, filesystems, listing, retries
+from soapstone.jobs import backup
 from soapstone.jobs.backup import MANIFEST_NAME
+from soapstone.models.build import build_graph
 from soapstone.node.backup_destination import publish_backup
 from soapstone.operations.bucket_checks import check_lifecycle_rules
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import DataUnavailableError
+from tests.support.jobs import build_tiny_job
 from tests.support.s3 import serve_s3
 
 BACKUP_URL = "s3://corpus/ada/job/step-2"
@@ -161,3 +169,45 @@ def test_doctor_names_the_backup_urls_without_a_lifecycle_rule(s3):
     (finding,) = check_lifecycle_rules(urls)
     assert finding.message.endswith(": s3://corpus/adam")
     assert check_lifecycle_rules(urls[:1]) == []
+
+
+def test_only_the_products_retries_repeat_a_request_without_an_answer(s3, monkeypatch):
+    monkeypatch.delenv("AWS_MAX_ATTEMPTS")
+    monkeypatch.setattr(filesystems, "SILENCE_TIMEOUT_SECONDS", 0.05)
+    requests = queue.Queue()
+    is_released = threading.Event()
+    s3.intercept = lambda request: requests.put(request) or (is_released.wait() and (503, "Busy"))
+    try:
+        with pytest.raises(DataUnavailableError, match="Read timeout"):
+            files.read_range("s3://corpus/a.bin", 0, 1)
+        for _ in range(3):
+            requests.get(timeout=60)
+        assert requests.empty()
+    finally:
+        is_released.set()
+
+
+def test_a_backup_is_opened_without_a_request_for_each_tensor(s3, tmp_path):
+    job = build_tiny_job(tmp_path, config={"num_hidden_layers": 20})
+
+    def read_zeros(chunk, part):
+        return np.zeros(chunk.region.element_count, np.float32)
+
+    backup.write_backup(
+        backup.Manifest(2, "0" * 32, job), build_graph(job), read_zeros, tmp_path / "b"
+    )
+    s3.filesystem.put(str(tmp_path / "b"), BACKUP_URL, recursive=True)
+    requests = []
+    s3.intercept = requests.append
+    assert backup.read_backup(BACKUP_URL).step == 2
+    assert len(requests) < 60
+
+
+def test_a_save_on_s3_names_its_directory(s3, tmp_path):
+    directory = OutputDirectory(tmp_path.resolve() / "run")
+    directory.state_path.mkdir(parents=True)
+    directory.job_path.touch()
+    url = "s3://corpus/ada/job-084edffcadb9/step-2/"
+    assert find_save_owner(url) == url
+    record_save_owner(directory, "s3://corpus/ada/", "job-084edffcadb9")
+    assert find_save_owner(url) == str(directory.path)

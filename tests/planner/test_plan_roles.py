@@ -17,7 +17,7 @@ def plan_on_unequal_nodes(memory_bytes):
 
 
 def test_a_plan_fits_the_nodes_that_it_was_made_for_in_any_order():
-    sizes = [1600 * MIB, 1200 * MIB, 950 * MIB]
+    sizes = [1664 * MIB, 1264 * MIB, 1014 * MIB]
     job, plan = plan_on_unequal_nodes(sizes)
     for order in permutations([*sizes, 200 * MIB]):
         problem, _ = assemble_plan(job, describe_cluster(4, memory_bytes=list(order)), plan)
@@ -26,6 +26,6 @@ def test_a_plan_fits_the_nodes_that_it_was_made_for_in_any_order():
 
 @pytest.mark.parametrize("sizes", [[2**33] * 3, [2**33, 2**33 + MIB, 2**33 - MIB]])
 def test_like_nodes_get_the_roles_in_order(sizes):
-    job, plan = plan_on_unequal_nodes([1600 * MIB, 1200 * MIB, 950 * MIB])
+    job, plan = plan_on_unequal_nodes([1664 * MIB, 1264 * MIB, 1014 * MIB])
     cluster = describe_cluster(3, memory_bytes=sizes)
     assert assemble_plan(job, cluster, plan)[0].hardware.cluster.nodes == cluster.nodes

@@ -122,7 +122,7 @@ def test_frequent_losses_turn_a_pipeline_into_one_stage_that_retains_gradients(p
     [
         (0.05, JOB, {}),
         (1, replace(JOB, plan=PlanConstraints(stages=2)), {}),
-        (1, JOB, {"memory_bytes": 500 << 20}),
+        (1, JOB, {"memory_bytes": 570 << 20}),
         (1, JOB, {"network_gbit_s": 0.2}),
     ],
     ids=["rare losses", "required stages", "scarce memory", "slow links"],

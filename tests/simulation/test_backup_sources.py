@@ -9,6 +9,8 @@ from soapstone.controller.backups.written_backups import build_backup_list
 from soapstone.controller.commands import job_commands, recomputation_commands
 from soapstone.controller.job.backup_source import BackupSearchResult
 from soapstone.controller.job.fault_kinds import Fault
+from soapstone.controller.job.parent import ParentJob
+from soapstone.controller.job.recovery import BlockedReason
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.messages import Holding, WriteBackup
 from soapstone.protocol.record import Origin
@@ -35,13 +37,15 @@ from tests.support.simulation.world import World
 class BackupCluster:
     """A paused job with a backup of every 20th step. It does the work of `BackupSearch`.
 
-    The backups of `unreadable_steps` are not found, and those of `load_faults` fail to load.
+    The backups of `unreadable_steps` are not found, and those of `load_faults` fail to load: on
+    all nodes, or on the `failing_nodes`.
     """
 
-    def __init__(self, monkeypatch, node_count=2):
+    def __init__(self, monkeypatch, node_count=2, **checkpoint):
         self.world = World(seed=1, node_count=node_count)
         self.unreadable_steps, self.load_faults, self.loaded_steps = set(), {}, []
-        settings = Checkpoint(keep_latest=0, backup_url="/backups", backup_every=20)
+        self.failing_nodes = set()
+        settings = Checkpoint(keep_latest=0, backup_url="/backups", backup_every=20, **checkpoint)
         self.job_id = start_job(self.world, min_step=110, last_step=400, checkpoint=settings)
         hold_job(self.world, self.job_id)
         load_state = Worker._load_state
@@ -49,8 +53,12 @@ class BackupCluster:
         def load_backup(worker):
             if worker._start.source is None and (step := worker._start.step):
                 self.loaded_steps.append(step)
-                if step in self.load_faults:
-                    return self.machine.run.report_fault(Fault(self.load_faults[step], "bad file"))
+                if step in self.load_faults and worker.name in (
+                    self.failing_nodes or [worker.name]
+                ):
+                    suspects = (worker.name,) if self.failing_nodes else ()
+                    fault = Fault(self.load_faults[step], "bad file", suspects)
+                    return self.machine.run.report_fault(fault)
                 for number in range(1, step + 1):
                     values = worker._values.items()
                     worker._values = {
@@ -141,6 +149,43 @@ def test_an_automatic_verification_skips_no_suspect_step(monkeypatch):
     assert cluster.machine.record.recomputation.first_step == 61
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(("unreadable_steps", "first_step"), [((), 61), (range(101), 91)])
+def test_an_automatic_verification_without_an_origin_prefers_a_backup_to_a_suspect_step(
+    monkeypatch, has_failover, unreadable_steps, first_step
+):
+    cluster = BackupCluster(monkeypatch, node_count=3, keep_steps=(90,))
+    monkeypatch.setattr(ParentJob, "find_origin", lambda _: BlockedReason("failed", "deleted"))
+    cluster.unreadable_steps = set(unreadable_steps)
+    cluster.machine.writer.update(suspect_steps=(80, 105), is_verification_due=True)
+    cluster.world.run_command(job_commands.resume_job, cluster.job_id)
+    if has_failover:
+        cluster.world.run_until(lambda: cluster.world.checker.records[cluster.job_id].recomputation)
+        fail_over(cluster.world)
+    cluster.world.run_until(lambda: cluster.world.checker.records[cluster.job_id].recomputation)
+    result = wait_for_result(cluster.world, cluster.job_id).recomputation
+    assert (result.error, result.first_step, result.matched_step) == (None, first_step, 105)
+
+
+@pytest.mark.parametrize("kind", ["input", "data_unavailable", "stall"])
+@pytest.mark.parametrize("name", ["node2", "node3"])
+def test_one_node_that_cannot_read_a_backup_does_not_exclude_it(monkeypatch, kind, name):
+    cluster = BackupCluster(monkeypatch)
+    cluster.load_faults = dict.fromkeys(range(20, 101, 20), kind)
+    cluster.start_rebuild()
+    cluster.failing_nodes = {name}
+    result = wait_for_result(cluster.world, cluster.job_id).recomputation
+    assert (result.error, result.first_step, set(cluster.loaded_steps)) == (None, 101, {100})
+
+
+def test_a_backup_that_two_nodes_cannot_load_is_excluded(monkeypatch):
+    cluster = BackupCluster(monkeypatch)
+    cluster.load_faults, cluster.failing_nodes = {100: "input"}, {"node2", "node3"}
+    cluster.start_rebuild()
+    result = wait_for_result(cluster.world, cluster.job_id).recomputation
+    assert (result.error, result.first_step) == (None, 81)
+
+
 def test_the_record_lists_the_backups_of_each_location():
     world = World(seed=1, node_count=3)
     job_id = start_job(world, 12, checkpoint=Checkpoint(backup_url="/old/", backup_every=5))
@@ -190,12 +235,20 @@ def test_lost_pending_backups_yield_to_later_ones():
     assert {f"s3://bucket/{job_id}/step-{step}" for step in (20, 30, 40)} <= set(world.backups)
 
 
-def test_a_rebuild_leaves_a_cancelled_job_cancelled():
+@pytest.mark.parametrize("interruption", [None, "failure", "pause"])
+def test_a_rebuild_leaves_a_cancelled_job_cancelled(interruption):
     world = World(seed=1, node_count=2)
     job_id = start_job(world, min_step=5)
     world.run_command(job_commands.cancel_job, job_id)
     world.queue.run_for(2)
     step = replace_nodes(world, job_id)
+    if interruption is not None:
+        world.step_errors[2] = "input"
+        world.run_command(recomputation_commands.rebuild_job, job_id)
+        if interruption == "pause":
+            world.run_command(job_commands.pause_job, job_id)
+        world.queue.run_for(20)
+        world.step_errors.clear()
     world.run_command(recomputation_commands.rebuild_job, job_id)
     wait_for_result(world, job_id)
     world.queue.run_for(10)

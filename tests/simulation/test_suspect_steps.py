@@ -167,3 +167,16 @@ def test_a_new_controller_suspects_no_kept_step_from_before_the_stored_clean_tim
     world.coordinator.membership.checks = CheckLedger()
     quarantine_node(world)
     assert world.coordinator.jobs[job_id].record.suspect_steps == (11, record.step)
+
+
+def test_the_clean_times_are_stored_once_no_job_runs():
+    world = World(seed=1, node_count=3)
+    job_id = start_job_on_faulty_node(world, wrong_steps=[])
+    coordinator = world.coordinator
+    clean_time = coordinator.queue.registry.clean_times["node0"] + 5
+    coordinator.membership.checks.clean_times["node0"] = clean_time
+    world.queue.run_for(2)
+    assert coordinator.queue.registry.clean_times["node0"] < clean_time
+    world.run_command(job_commands.pause_job, job_id)
+    world.queue.run_for(2)
+    assert coordinator.queue.registry.clean_times["node0"] >= clean_time

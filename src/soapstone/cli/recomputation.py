@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from soapstone.cli import options
 from soapstone.cli.connection import connect_job, create_client, is_train_directory, open_job
 from soapstone.cli.pause_timer import PauseTimer
+from soapstone.cli.save_owner import record_save_owner
 from soapstone.cli.stored_job import relocate_initial_state, relocate_saves
 from soapstone.client import Client
 from soapstone.outputs.directory import OutputDirectory
@@ -91,6 +92,9 @@ def _verify_steps(
     except (KeyboardInterrupt, _PausedError):
         client.cancel_verification(job_id)
         raise
+    if status.wrong_step is not None and is_train_directory(reference):
+        backup_url = client.get_job(job_id).checkpoint.backup_url
+        record_save_owner(OutputDirectory(Path(reference)), backup_url, job_id)
     if status.wrong_step is not None and (to_step is None or status.wrong_step <= to_step):
         raise SoapstoneError((status.reason or "").replace(job_id, reference))
     result = _get_result(status, "; --from-step can start it from a later kept step")

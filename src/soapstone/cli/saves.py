@@ -258,7 +258,7 @@ class Saves:
 
     def _report_save(self, step: int, backups: BackupList, report: Report) -> None:
         if step != self._saved_step and self._is_saved(step, backups):
-            if not self._is_destination:
+            if not self._is_destination and self._saved_step is None:
                 record_save_owner(self._directory, self._backup_url, self._job_id)
             self._saved_step = step
             report(f"saved step {step}")

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from soapstone.cli import stored_job
 from soapstone.cli.admission import check_admission
 from soapstone.cli.origin import OriginOptions
+from soapstone.cli.save_owner import record_save_owner
 from soapstone.cli.saves import Saves, add_save_directory
 from soapstone.cli.slurm_monitor import follow_saved_job
 from soapstone.cli.train_monitor import TrainMonitor
@@ -276,6 +277,9 @@ class Training:
                 )
             else:
                 status = follower.follow(monitor.check_cluster)
+        if status.wrong_step is not None:
+            backup_url = specification.job.checkpoint.backup_url
+            record_save_owner(self.directory, backup_url, status.job_id)
         with cluster.serve_readers():
             check_finished(status)
             origin_options.check_verdict(specification.job, self.directory)

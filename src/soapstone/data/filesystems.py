@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from typing import Any
 from urllib.parse import quote, unquote, urlsplit
 
-from soapstone.data.roots import check_access, check_redirect, is_url
+from soapstone.data.roots import check_access, check_redirect, is_s3_url, is_url
 from soapstone.data.urls import is_http_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError, SoapstoneError
 
@@ -47,9 +47,22 @@ def find_filesystem(url: str) -> tuple[Any, str]:
     try:
         if is_http_url(url):
             return _find_http_filesystem(url)
+        if is_s3_url(url):
+            return _find_s3_filesystem(url)
         return url_to_fs(url, use_listings_cache=False)
     except (ImportError, ValueError) as error:
         raise InputError(f"{url}: {error}") from error
+
+
+def _find_s3_filesystem(url: str) -> tuple[Any, str]:
+    """Return a filesystem without retries, whose layers would wait minutes for a silent server."""
+    import fsspec
+
+    options = {"read_timeout": SILENCE_TIMEOUT_SECONDS, "retries": {"total_max_attempts": 1}}
+    options |= fsspec.config.conf.get("s3", {}).get("config_kwargs", {})
+    filesystem, path = fsspec.core.url_to_fs(url, use_listings_cache=False, config_kwargs=options)
+    filesystem.retries = 1  # `retry_transient_errors` is the only retry layer.
+    return filesystem, path
 
 
 @functools.cache

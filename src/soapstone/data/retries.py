@@ -65,6 +65,11 @@ def _is_transient(error: BaseException) -> bool:
     """Return whether `error` is an overloaded server or a broken connection."""
     if (_get_s3_status(error) or getattr(error, "status", None)) in _TRANSIENT_STATUSES:
         return True
+    botocore = sys.modules.get("botocore.exceptions")
+    if botocore and isinstance(
+        error, botocore.ConnectionError | botocore.HTTPClientError | botocore.IncompleteReadError
+    ):
+        return True
     aiohttp = sys.modules.get("aiohttp")  # A process that reads only local files never imports it.
     return aiohttp is not None and isinstance(
         error, aiohttp.ClientConnectionError | aiohttp.ClientPayloadError

@@ -192,5 +192,5 @@ def _freeze_part(job: Job, directory: str) -> tuple[InputFile, ...]:
     urls = list_weight_urls(directory, directory, "--resume-from")
     frozen_files = map_files(partial(freeze_file, check=Check.VERSION), urls, urls, 0)
     files = tuple(replace(file.frozen, version=None, stamp=None) for file in frozen_files)
-    check_checkpoint(parse_architecture(job.model.config), files)
+    check_checkpoint(parse_architecture(job.model.config), files, has_digest=True)
     return files

@@ -214,11 +214,15 @@ def _list_row_blocks(tensor: FileTensor, rows: range | None = None) -> list[tupl
 
 
 def check_checkpoint(
-    model: Architecture, files: Sequence[InputFile], may_add_tokens: bool = False
+    model: Architecture,
+    files: Sequence[InputFile],
+    may_add_tokens: bool = False,
+    has_digest: bool = False,
 ) -> None:
     """Refuse `files` unless they hold exactly the tensors of `model`, or fewer tokens if allowed.
 
-    The values of a checkpoint above `_MAX_SCANNED_BYTES` are checked only when nodes load them.
+    The values of a checkpoint that `has_digest`, or is above `_MAX_SCANNED_BYTES`, are checked only
+    when nodes load them.
     """
     with refuse_unreadable_files():
         matches, tied_head = _match_tensors(model, files)
@@ -229,7 +233,7 @@ def check_checkpoint(
                     f"{source.file.url}: {source.name} has shape {shape}, but the model config "
                     f"needs {list(source.shape)}; model.overrides.vocab_size adds tokens"
                 )
-        if sum(file.size_bytes for file in files) <= _MAX_SCANNED_BYTES:
+        if not has_digest and sum(file.size_bytes for file in files) <= _MAX_SCANNED_BYTES:
             for _, source in matches:
                 for rows in _list_row_blocks(source):
                     _read_finite_rows(source, *rows)

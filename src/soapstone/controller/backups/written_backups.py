@@ -45,6 +45,11 @@ def list_written_steps(location: WrittenBackups, max_step: int) -> tuple[int, ..
     return list_newest_steps(ranges, MAX_LISTED_STEP_COUNT)
 
 
+def has_written_backup(record: JobRecord, max_step: int) -> bool:
+    """Return whether `record` lists a backup of a step up to `max_step`."""
+    return any(start <= max_step for item in record.written_backups for start, _, _ in item.ranges)
+
+
 def build_backup_list(record: JobRecord) -> BackupList:
     """Return the pins and the written backups of `record`, whatever copies their steps have."""
     pins = {pin.name: pin.stored.step for pin in record.list_lasting_pins()}

@@ -51,6 +51,10 @@ def apply_backup_search(machine: JobMachine, result: BackupSearchResult) -> None
     source_step = machine.sources.find_source_step()
     backup = result.backup
     if backup is None or not source_step < backup.step <= recomputer.current.max_backup_step:
+        current = recomputer.current
+        if current.is_automatic and recomputer.get_backup() is None:
+            steps = current.max_backup_step + 1, current.last_step
+            source_step = machine.sources.find_verification_step(*steps) or source_step
         recomputer.record_backup_search(source_step, result.error)
         return
     recomputer.store_backup(backup.step, backup.state)

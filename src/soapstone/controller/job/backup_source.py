@@ -2,6 +2,7 @@
 
 A backup that cannot be read never blocks a recomputation, and is never taken for absent: the
 workers start from an older state, and the search repeats until they no longer need that backup.
+A backup fails to load only once an attempt without the first suspected nodes has failed too.
 """
 
 import math
@@ -51,6 +52,7 @@ class BackupSearchSchedule:
         self._searched_step = math.inf  # The last search has covered all later steps.
         self._retry_at = math.inf
         self._failures: dict[str, _LoadFailure] = {}
+        self._first_suspects: dict[str, tuple[str, ...]] = {}
 
     def find_due_query(self, source_step: int, max_step: int) -> BackupQuery | None:
         """Return the search for a backup after `source_step` and up to `max_step`, if it is due."""
@@ -67,6 +69,18 @@ class BackupSearchSchedule:
         self._searched_step = searched_step
         self._retry_at = math.inf if error is None else self._get_retry_time(0)
 
+    def list_failed_nodes(self, state: InitialState) -> tuple[str, ...]:
+        """Return the nodes on which the backup `state` has first failed to load."""
+        return self._first_suspects.get(get_backup_key(state), ())
+
+    def blame_nodes(self, state: InitialState, fault: Fault) -> bool:
+        """Return whether `fault` is the first with the backup `state`, and may be its nodes'."""
+        key = get_backup_key(state)
+        if key in self._first_suspects or not fault.suspects:
+            return False
+        self._first_suspects[key] = fault.suspects
+        return True
+
     def record_load_failure(self, state: InitialState, fault: Fault) -> None:
         """Exclude the backup `state`: for a doubling time if `fault` is transient, else for good.
 
@@ -75,6 +89,7 @@ class BackupSearchSchedule:
         key = get_backup_key(state)
         count = self._failures[key].failure_count + 1 if key in self._failures else 1
         retry_at = self._get_retry_time(count) if fault.kind in _TRANSIENT_FAULT_KINDS else math.inf
+        self._first_suspects.pop(key, None)  # Other nodes may have failed in the next attempt.
         self._failures[key] = _LoadFailure(fault.reason, retry_at, count)
         self.is_awaited = True
 

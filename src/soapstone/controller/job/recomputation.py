@@ -11,6 +11,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from soapstone.controller.backups.written_backups import has_written_backup
 from soapstone.controller.job.backup_source import LOAD_FAULT_KINDS, BackupSearchSchedule
 from soapstone.controller.job.commit import build_checkpoint
 from soapstone.controller.job.digest_votes import Decision, DigestVotes
@@ -86,7 +87,8 @@ class Recomputer:
         if not record.is_recomputing:
             return False
         is_needed = self.current.purpose == "rebuild" and self.current.last_step == record.step
-        return not is_needed or record.wrong_step is not None
+        is_cancelled = record.visible_state == "cancelled"
+        return not is_needed or is_cancelled or record.wrong_step is not None
 
     @property
     def may_fail_alone(self) -> bool:
@@ -96,7 +98,7 @@ class Recomputer:
 
     @property
     def is_awaiting_backup(self) -> bool:
-        """Whether a backup has failed to load, and the search for an earlier one has not ended."""
+        """Whether the recomputation has no source until a search for a backup has ended."""
         return self._writer.desired.is_recomputing and self.backup_schedule.is_awaited
 
     @property
@@ -241,11 +243,14 @@ class Recomputer:
         return self.finish() if expected else self._extend_to_next_step()
 
     def handle_fault(self, run: Run | None, fault: Fault) -> Restart | None:
-        """Fall back to an earlier state if the workers could not load the backup."""
+        """Try other nodes if the workers could not load the backup, and then an earlier state."""
         if run is None or run.is_running or fault.kind not in LOAD_FAULT_KINDS:
             return None
         if (backup := self.get_backup()) is None or backup[0] != run.start_step:
             return None
+        if self.backup_schedule.blame_nodes(backup[1], fault):
+            names = abbreviate_list(sorted(fault.suspects))
+            return Restart("queued", f"{names} did not load step {run.start_step}: {fault.reason}")
         self.backup_schedule.record_load_failure(backup[1], fault)
         error = f"the backup of step {run.start_step} did not load: {fault.reason}"
         self._update(backup_id=None, backup_error=error)
@@ -255,6 +260,9 @@ class Recomputer:
         """End the recomputation, and return the restart into the state that the job had before."""
         record = self._writer.desired
         previous = self.current.previous
+        backup_error = self.current.backup_error
+        if error and backup_error and self.current.step < self.current.first_step:
+            error += f"; {backup_error}"
         if (plan_id := self.current.previous_plan_id) is not None:
             self._plans.restore_plan(plan_id)
         self._update(is_active=False, error=error, previous=None, previous_plan_id=None)
@@ -310,11 +318,15 @@ class Recomputer:
     def select_distrusted_nodes(self, usable: Collection[str], max_count: int) -> list[str]:
         """Return up to `max_count` of the `usable` nodes whose results are being checked.
 
-        If the job cannot do without all of them, it gives up half, which divides the work anew.
+        Nodes that could not load the backup count too. If the job cannot do without all nodes of
+        one kind, it gives up half, which divides the work anew.
         """
         original = [] if self._has_waited else self._list_original_nodes()
+        backup = self.get_backup()
+        is_loading = backup is not None and self.current.step <= backup[0]
+        failed = self.backup_schedule.list_failed_nodes(backup[1]) if backup and is_loading else ()
         selected: list[str] = []
-        for group in (sorted(self._last_voters), self._deviating_nodes, original):
+        for group in (sorted(self._last_voters), self._deviating_nodes, failed, original):
             names = [name for name in group if name in usable and name not in selected]
             selected += _select_all_or_half(names, max_count - len(selected))
         return selected
@@ -351,6 +363,10 @@ class Recomputer:
 
     def _reset_attempts(self) -> None:
         self.backup_schedule = BackupSearchSchedule(self._context)
+        record = self._writer.desired
+        if record.is_recomputing and self.current.is_automatic and self.current.backup_id is None:
+            has_backup = has_written_backup(record, self.current.max_backup_step)
+            self.backup_schedule.is_awaited = has_backup and self.current.step == record.start_step
         self._votes: DigestVotes | None = None
         self._last_voters: frozenset[str] = frozenset()  # The next vote should be without them.
         self._deviating_nodes: tuple[str, ...] = ()

@@ -73,6 +73,18 @@ class SourceSelector:
         sources = (Source(survey, stored) for stored in checkpoints if stored.step <= max_step)
         return next(filter(_is_expected, sources), source)
 
+    def find_verification_step(self, first_step: int, last_step: int) -> int | None:
+        """Return the step of the expected state before `first_step`, or else of the oldest one.
+
+        Return None if no state before `last_step` is expected.
+        """
+        record = self._writer.desired
+        steps = sorted(item.step for item in record.list_checkpoints() if item.step < last_step)
+        for max_step in (first_step - 1, *steps):
+            if not isinstance(source := self.find_expected_state(max_step), BlockedReason):
+                return self.get_step(source)
+        return None
+
     def must_end_recomputation(self) -> bool:
         """Return whether missing chunks end the recomputation, instead of pausing the job.
 

@@ -5,9 +5,9 @@ See journal/copies-review.md.
 
 from collections.abc import Sequence
 
+from soapstone.controller.backups.written_backups import has_written_backup
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.recomputation import Recomputer
-from soapstone.controller.job.recovery import BlockedReason
 from soapstone.controller.job.sources import SourceSelector
 from soapstone.controller.records.participation import Participation
 from soapstone.controller.records.writer import RecordWriter
@@ -76,19 +76,19 @@ def start_due_verification(
 ) -> Restart | None:
     """Verify the suspect steps, unless the job is paused, failed, cancelled or recomputing.
 
-    If the state before them is no longer stored, only those after the oldest kept step are.
+    If no stored state or backup precedes them, only those after the oldest kept step are.
     """
     record = writer.desired
     if record.suspect_steps is None or record.is_recomputing or not record.is_awaiting_verification:
         return None
     writer.update(is_verification_due=False)
     first_step, last_step = record.suspect_steps
-    kept_steps = sorted(item.step for item in record.list_checkpoints() if item.step < last_step)
-    for max_step in (first_step - 1, *kept_steps):
-        source = sources.find_expected_state(max_step)
-        if not isinstance(source, BlockedReason):
-            source_step = source.stored.step if source else record.start_step
-            return recomputer.start(
-                "verify", source_step, last_step, is_automatic=True, max_backup_step=first_step - 1
-            )
-    return recomputer.stop_at_suspect_steps() if is_active else None
+    source_step = sources.find_verification_step(first_step, last_step)
+    is_stored = source_step is not None and source_step < first_step
+    if not is_stored and has_written_backup(record, first_step - 1):
+        source_step = record.start_step  # The search for that backup decides.
+    if source_step is None:
+        return recomputer.stop_at_suspect_steps() if is_active else None
+    return recomputer.start(
+        "verify", source_step, last_step, is_automatic=True, max_backup_step=first_step - 1
+    )

@@ -82,10 +82,15 @@ class Quarantines:
         self._verdicts.advance()
 
     def store_clean_times(self) -> None:
-        """Copy the `clean_times` to the registry: a new node's at once, and others rarely."""
+        """Copy the `clean_times` to the registry: a new node's at once, and others rarely.
+
+        Once no job runs, they no longer change, and the controller may be about to end.
+        """
         stored = self._queue.registry.clean_times
         current = self._membership.checks.clean_times
-        if self._membership.have_joins_settled() and any(
+        if current.items() <= stored.items() or not self._membership.have_joins_settled():
+            return
+        if not any(machine.is_active for machine in self._table.jobs.values()) or any(
             name not in stored or time - stored[name] > CLEAN_TIME_INTERVAL_SECONDS
             for name, time in current.items()
         ):
