@@ -60,8 +60,6 @@ class Lab:
         self.corpus_job = resolve_job(layout.corpus_job_path, ENDLESS)
         authority = self.controllers.tls_files.ca_file.read_text()
         self.racks.pass_barrier([list(self.controllers.addresses.values()), authority])
-        for name in self.controllers.addresses:
-            self.controllers.start_controller(name)
         with self.time_phase("all nodes join"):
             self.wait_for(lambda: len(self.client.get_cluster().nodes) == layout.node_count)
             self.users = Users(self.controllers, layout)

@@ -76,6 +76,9 @@ class Controllers:
         self.kill_controller(CONTROLLER_NAMES[0])
         with closing(EtcdStore(self._etcd.options)) as store:
             self.ended_ids = layout.write_ended_jobs(store, [])
+        for name in CONTROLLER_NAMES:
+            self.start_controller(name)
+        wait_until(self.find_active_controller)  # It has archived the ended jobs.
 
     def create_client(self, token: str = TOKEN) -> Client:
         """Return a client of all controllers."""

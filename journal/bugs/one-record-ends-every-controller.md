@@ -7,8 +7,10 @@
 **Cause.** Only some calls were isolated.
 
 **Fix.** A stored job whose machine cannot start is failed, and keeps its steps. A record that would not decode [is not written](refused-write-blocks-log.md).
-The queue, the archive, the handovers and the link checks log an exception once, and are repeated, so running jobs and commands continue.
+No exception leaves a handler of the coordinator, including one that is added later (`coordination/isolation.py`). It fails its job, ends its node's session,
+or is repeated with its task. The term's background loops start again too. `doctor` names each such error.
 
-**Not changed.** The verdicts' pass and the handling of a node's join still end the process. Skipping a verdict could let a suspect step pass as clean.
+A first fix isolated four tasks one by one. It left out verdicts and joins, since a skipped verdict could let a suspect step pass as clean. Now a pass of the verdicts
+counts only once it has ended, so requests examine their own ancestors until then. A node whose quarantine raises loses each session before it gets a worker.
 
-**Test.** The last two tests of `tests/simulation/test_isolation.py`.
+**Test.** `tests/simulation/test_isolation.py`.

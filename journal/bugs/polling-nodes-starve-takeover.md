@@ -1,11 +1,11 @@
-# The polls of 480 nodes kept every controller from becoming active
+# The polls of 480 nodes delayed a controller's start by over a minute
 
 **Found by.** The [benchmark of the lab's load](../lab-load.md), at its full size.
 
-**Symptom.** All three controllers used a whole core, and their event loops blocked for up to 1.9 s at a time. None had become active after over a minute.
+**Symptom.** All three controllers used a whole core, and their event loops blocked for up to 1.9 s at a time. The first became active after 87 s.
 
 **Cause.** A node without a session asked each controller whether it was active, up to four times a second, each time over a new TLS connection.
-Those handshakes exceeded one core, and the threads that load the metadata hardly got the GIL. Earlier runs at this size had little metadata.
+Those handshakes exceeded one core, and the threads that load the metadata hardly got the GIL.
 
 **Fix.** A standby holds a node's request until it is active, for up to 6 s. That is 80 handshakes a second, and the nodes also learn of the takeover at once.
 Clients lengthen their delay between attempts from 0.1 s to 0.5 s.

@@ -18,6 +18,7 @@ from tests.support.planning import describe_cluster, describe_job
 from tests.support.simulation.agent import Agent
 from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.link_schedule import LinkSchedule
+from tests.support.simulation.progress_schedule import ProgressSchedule
 from tests.support.simulation.shared_cluster import submit_job
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
@@ -168,6 +169,11 @@ def test_a_failed_copy_finds_the_failed_links_of_an_idle_cluster():
 @pytest.mark.parametrize("seed", range(24))
 def test_every_job_commits_under_random_failed_links(seed):
     LinkSchedule(seed).run()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_job_commits_under_faults_of_links_controllers_and_witnesses(seed):
+    ProgressSchedule(seed).run()
 
 
 def test_a_plan_file_is_repaired_without_a_node_that_is_cut_off():

@@ -5,13 +5,18 @@ from unittest.mock import Mock
 import pytest
 
 from soapstone.controller.archive.archiver import Archiver
+from soapstone.controller.archive.audit import ArchiveAudit
 from soapstone.controller.commands import job_commands
+from soapstone.controller.coordination import coordinator
 from soapstone.controller.job import machine
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.run import Run
+from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.resident.job_queue import JobQueue
+from soapstone.controller.verdicts.quarantine import Quarantines
+from soapstone.controller.verdicts.tracker import VerdictTracker
 from soapstone.protocol.encoding import compress_value
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.actions import fail_over
@@ -105,7 +110,17 @@ def test_a_machine_that_cannot_start_stops_no_takeover(monkeypatch):
     finish_job(world, failing)
 
 
-@pytest.mark.parametrize(("owner", "name"), [(JobQueue, "grant_nodes"), (Archiver, "advance")])
+@pytest.mark.parametrize(
+    ("owner", "name"),
+    [
+        (JobQueue, "grant_nodes"),
+        (Archiver, "advance"),
+        (VerdictTracker, "advance"),
+        (Quarantines, "quarantine_outvoted_nodes"),
+        (Membership, "end_exclusions"),
+        (coordinator, "record_log_change"),
+    ],
+)
 def test_an_exception_outside_all_jobs_stops_no_running_job(monkeypatch, caplog, owner, name):
     world = World(seed=1)
     job_ids = start_two_jobs(world)
@@ -114,3 +129,61 @@ def test_an_exception_outside_all_jobs_stops_no_running_job(monkeypatch, caplog,
     for job_id in job_ids:
         world.wait_for_status(job_id, "finished")
     assert caplog.text.count("Traceback") == 1
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"),
+    [
+        (Membership, "add_member"),
+        (ArchiveAudit, "add_member"),
+        (Membership, "record_heartbeat"),
+        (Quarantines, "quarantine_node"),
+    ],
+)
+def test_an_exception_for_one_node_ends_only_its_sessions(monkeypatch, owner, name):
+    world = World(seed=1, node_count=5)
+    job_ids = start_two_jobs(world)
+    world.controllers[-1].may_fail_tasks = True
+    failing = world.get_status(job_ids[0]).nodes[0]
+    original = getattr(owner, name)
+
+    def raise_for_one_node(self, subject, *arguments):
+        if (subject if isinstance(subject, str) else subject.node.name) == failing:
+            raise RecursionError("injected")
+        return original(self, subject, *arguments)
+
+    monkeypatch.setattr(owner, name, raise_for_one_node)
+    if owner is Quarantines:
+        world.agents[failing].worker.fail("miscomputation")
+        world.agents[failing].store.disk.miscomputation = world.agents[
+            failing
+        ].worker.history.own_failure
+    world.restart_node(failing)
+    for job_id in job_ids:
+        world.wait_for_status(job_id, "finished", seconds=120)
+    assert world.coordinator.isolation.errors == {f"node {failing}": "RecursionError('injected')"}
+    assert len(world.controllers) == 1
+
+
+def test_a_verdict_that_cannot_be_published_fails_only_its_job(monkeypatch):
+    world = World(seed=1)
+    failing, other = start_two_jobs(world)
+    world.controllers[-1].may_fail_tasks = True
+    publish_verdict = VerdictTracker.publish_verdict
+
+    def raise_for_one_job(self, record):
+        if record.job_id == failing:
+            raise RecursionError("injected")
+        publish_verdict(self, record)
+
+    monkeypatch.setattr(VerdictTracker, "publish_verdict", raise_for_one_job)
+    world.wait_for_status(failing, "failed")
+    world.wait_for_status(other, "finished")
+
+
+def test_no_handler_of_the_coordinator_raises():
+    world = World(seed=1)
+    names = [name for name in dir(world.coordinator) if name.startswith("handle_")]
+    for name in names:
+        getattr(world.coordinator, name)(None, None, None)
+    assert len(world.coordinator.isolation.errors) == len(names) >= 8

@@ -29,7 +29,13 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import CHANNEL_LABEL, ToController
 from soapstone.protocol.witness import FromWitness
 from soapstone.spec.errors import InputError
-from soapstone.transport.address import get_listener_address, is_loopback, open_listener
+from soapstone.transport.address import (
+    ACCEPT_BATCH_SIZE,
+    get_listener_address,
+    is_loopback,
+    open_listener,
+    restore_backlog,
+)
 from soapstone.transport.channel import serve_channels
 from soapstone.transport.tls import build_server_context
 
@@ -77,9 +83,10 @@ async def serve_controller(options: ControllerOptions) -> None:
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         site = web.SockSite(
-            runner, http_listener, ssl_context=tls_context, backlog=socket.SOMAXCONN
+            runner, http_listener, ssl_context=tls_context, backlog=ACCEPT_BATCH_SIZE
         )
         await site.start()
+        restore_backlog(http_listener)
         try:
             write_atomically(options.directory / "address", site.name.encode())
         except OSError as error:  # A failing disk must not stop a controller on etcd.

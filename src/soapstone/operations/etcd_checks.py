@@ -90,7 +90,9 @@ def assess_metadata(health: MetadataHealth) -> list[Finding]:
     lost_title = "corrupt values were lost, and return from a witness; check the disk"
     unknown_title = "jobs that only the nodes' stores know, and that nothing deletes"
     slow = [f"{url} ({seconds:.2f} s for an fsync)" for url, seconds in health.slow_members.items()]
+    errors = [f"{subject}: {error}" for subject, error in health.controller_errors.items()]
     findings = [
+        *report_items("metadata", "warning", "the controller has failed to handle", errors),
         *_report_corrupt_members("metadata", health.corrupt_members),
         *report_items("metadata", "warning", "etcd members with slow disks", slow),
         *report_items("metadata", "error", lost_title, health.lost_keys),

@@ -468,7 +468,8 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     check failed. `slow_members` has the seconds of an fsync of each slow member, by endpoint.
 
     The last complete comparison of etcd's members began `comparison_age_seconds` ago. That is None
-    before the first one has ended, and 0 without a second member.
+    before the first one has ended, and 0 without a second member. `controller_errors` has the
+    last exception of each node, job or task that the controller could not handle in its term.
     """
 
     corrupt_members: dict[str, str] = {}
@@ -479,6 +480,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     lost_keys: tuple[str, ...] = ()
     unknown_job_ids: tuple[str, ...] = ()
     log: LogStatus = LogStatus()
+    controller_errors: dict[str, str] = {}
 
 
 class ErrorResponse(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -5,6 +5,8 @@ import socket
 
 Address = tuple[str, int]
 
+ACCEPT_BATCH_SIZE = 16
+
 
 def is_loopback(host: str) -> bool:
     """Return whether `host` is `localhost` or a loopback IP address."""
@@ -12,6 +14,15 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def restore_backlog(listener: socket.socket) -> None:
+    """Call this after asyncio has begun to serve `listener` with the backlog `ACCEPT_BATCH_SIZE`.
+
+    Its backlog is also the number of connections that one iteration of the loop accepts. The
+    handshakes of a whole cluster would delay the other sessions by over a second.
+    """
+    listener.listen(socket.SOMAXCONN)
 
 
 def open_listener(host: str, port: int = 0) -> socket.socket:

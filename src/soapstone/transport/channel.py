@@ -15,7 +15,12 @@ import msgspec
 
 from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
-from soapstone.transport.address import Address, configure_socket
+from soapstone.transport.address import (
+    ACCEPT_BATCH_SIZE,
+    Address,
+    configure_socket,
+    restore_backlog,
+)
 from soapstone.transport.encryption import TAG_BYTES, Ciphers
 
 logger = logging.getLogger(__name__)
@@ -147,4 +152,6 @@ async def serve_channels(
         finally:
             channel.close()
 
-    return await asyncio.start_server(accept_connection, sock=listener, backlog=socket.SOMAXCONN)
+    server = await asyncio.start_server(accept_connection, sock=listener, backlog=ACCEPT_BATCH_SIZE)
+    restore_backlog(listener)
+    return server

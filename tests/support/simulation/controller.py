@@ -138,7 +138,7 @@ class SimulatedController(Process):
     def access_archive(self, request):
         self._call_later(
             partial(self._archive_store.execute_request, request),
-            lambda result: self.coordinator.archive.handle_result(result),
+            self.coordinator.handle_archive_result,
         )
 
     def request_plan(self, request):
@@ -222,7 +222,8 @@ class SimulatedController(Process):
         membership.needed_witnesses = self.log.list_needed_nodes()
         membership.witness_sessions = self.log.list_session_names()
         coordinator.advance()
-        require(self.may_fail_tasks or not coordinator.task_errors, f"{coordinator.task_errors}")
+        errors = coordinator.isolation.errors
+        require(self.may_fail_tasks or not errors, f"{errors}")
         self._world.checker.check_allocation(coordinator)
         registry = coordinator.queue.registry
         is_stored = registry is self.stored_registry and membership.known == self._stored_nodes

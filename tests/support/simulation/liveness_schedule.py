@@ -26,6 +26,28 @@ def run_schedule(seed, _monkeypatch=None):
     return run_and_close(LivenessSchedule(seed), f"liveness_schedule.run_schedule({seed})")
 
 
+def watch_pulse(world, blocked_count=0):
+    """Take over as a standby does that has sessions with all running nodes."""
+    head = read_head(world.store)
+    agents = [agent for agent in world.agents.values() if agent.is_alive]
+    is_blocked = has_enough_witnesses(head, [a.witness.build_hello() for a in agents]) and any(
+        not has_enough_witnesses(head, controller.driver.list_hellos())
+        for controller in world.controllers[-1:]
+    )
+    if is_blocked and blocked_count > world.timeouts.silence_seconds:
+        world.start_controller()
+        is_blocked = False
+    world.queue.schedule(1.0, watch_pulse, world, blocked_count + 1 if is_blocked else 0)
+
+
+def isolate_controller(world):
+    """Cut the last controller off from all nodes or all but one. It still reaches the store."""
+    names = list(world.agents)
+    names = world.queue.random.sample(names, len(names) - world.queue.random.randint(0, 1))
+    for controller in world.controllers[-1:]:
+        world.network.blocked |= {(controller.name, name) for name in names}
+
+
 class LivenessSchedule:
     """Every choice comes from the seed. Each schedule uses a random subset of the faults."""
 
@@ -46,7 +68,7 @@ class LivenessSchedule:
         world.run_until(lambda: world.checker.log.is_intact() if self._get_released() else False)
         self.queue.run_for(3)
         self._submit_write()
-        self._watch_pulse(0)
+        watch_pulse(world)
         all_faults = [name for name in dir(self) if name.startswith("inject_")]
         faults = [name for name in all_faults if self.random.random() < 0.5] or all_faults
         for _ in range(BURST_COUNT):
@@ -132,11 +154,7 @@ class LivenessSchedule:
             self.world.controllers[-1].kill(is_silent=self.random.random() < 0.5)
 
     def inject_controller_isolation(self):
-        """Cut the last controller off from all nodes or all but one. It still reaches the store."""
-        names = list(self.world.agents)
-        names = self.random.sample(names, len(names) - self.random.randint(0, 1))
-        for controller in self.world.controllers[-1:]:
-            self.world.network.blocked |= {(controller.name, name) for name in names}
+        isolate_controller(self.world)
 
     def _choose_agent(self):
         return self.random.choice(list(self.world.agents.values()))
@@ -160,19 +178,6 @@ class LivenessSchedule:
         self._released_submission_at = max(self._released_submission_at, submitted_at)
         host_count = len({item.host for item in self._get_released().witness_sets[-1]})
         require(host_count >= 2 or self._has_drained, "one witness: no node was drained")
-
-    def _watch_pulse(self, blocked_count):
-        """Take over as a standby does that has sessions with all running nodes."""
-        head = read_head(self.world.store)
-        agents = [agent for agent in self.world.agents.values() if agent.is_alive]
-        is_blocked = has_enough_witnesses(head, [a.witness.build_hello() for a in agents]) and any(
-            not has_enough_witnesses(head, controller.driver.list_hellos())
-            for controller in self.world.controllers[-1:]
-        )
-        if is_blocked and blocked_count > self.world.timeouts.silence_seconds:
-            self.world.start_controller()
-            is_blocked = False
-        self.queue.schedule(1.0, self._watch_pulse, blocked_count + 1 if is_blocked else 0)
 
     def _check_release(self):
         self.queue.run_for(10)  # The nodes that restart by themselves have done so.

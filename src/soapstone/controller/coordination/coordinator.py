@@ -1,18 +1,16 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
-import logging
-from collections.abc import Iterator
-from contextlib import contextmanager
-
 from msgspec.structs import replace
 
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.coordination import draining
 from soapstone.controller.coordination.departures import release_leaving_nodes
 from soapstone.controller.coordination.disk_relief import DiskRelief
+from soapstone.controller.coordination.isolation import Isolation, isolate_handlers
 from soapstone.controller.coordination.origins import load_parent, release_origins
 from soapstone.controller.coordination.succession import Succession
 from soapstone.controller.environment import (
+    ArchiveResult,
     Environment,
     HistoryRequest,
     PlanFailure,
@@ -48,9 +46,8 @@ from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Cluster
 
-logger = logging.getLogger(__name__)
 
-
+@isolate_handlers
 class Coordinator:
     """Routes events to the jobs' state machines during one term of one controller.
 
@@ -89,10 +86,11 @@ class Coordinator:
         self._link_survey = LinkSurvey(environment, timeouts, membership)
         self._disk_relief = DiskRelief(environment, timeouts, membership, self.table, self.archive)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
-        self.task_errors: dict[str, str] = {}  # The last one of each task of `advance`.
+        self.isolation = Isolation()
         self._log_id = log_id
         self._data_roots = data_roots
         self._network = network
+        self._advanced_jobs: list[JobMachine] = []
         self._running_jobs: list[JobMachine] = []
         self._recorded_log_problem: str | None = None
         self._departure_requests: set[str] = set()  # Each heartbeat causes one evaluation.
@@ -164,6 +162,13 @@ class Coordinator:
         """
         if is_foreign_directory(join, self.queue.registry):
             join = remove_foreign_files(join)
+        try:
+            self._add_member(join)
+        except Exception as error:
+            self._end_failed_session(join.node.name, error)
+        return join
+
+    def _add_member(self, join: messages.Join) -> None:
         name = join.node.name
         timeouts = self.timeouts
         if name not in self.membership.known and not (join.has_cluster_file or join.job_ids):
@@ -196,24 +201,28 @@ class Coordinator:
             self.environment.send([name], stop)
         elif join.worker is not None:
             job = self.jobs[join.worker.job_id]
-            with job.isolate_errors():
+            with self.isolation.isolate_job(job):
                 job.inherit_worker(name, join.worker)
-            job.writer.flush()
         self.archive.audit.add_member(self.membership.members[name])
-        return join
 
     def handle_disconnect(self, name: str, cause: str = "its connection closed") -> None:
         """End the session of node `name`."""
-        record_node_loss(self.membership, self.jobs.values(), name, cause)
+        with self.isolation.isolate_task("the loss of a node"):
+            record_node_loss(self.membership, self.jobs.values(), name, cause)
         self.membership.remove_member(name)
-        self.archive.audit.forget_node(name)
         for job in self.jobs.values():
-            with job.isolate_errors():
+            with self.isolation.isolate_job(job):
                 job.handle_disconnect(name)
-            job.writer.flush()
+        self.archive.audit.forget_node(name)
 
     def handle_message(self, name: str, message: messages.ToController) -> None:
         """Process a message from the connected node `name`."""
+        try:
+            self._route_message(name, message)
+        except Exception as error:
+            self._end_failed_session(name, error)
+
+    def _route_message(self, name: str, message: messages.ToController) -> None:
         if isinstance(message, messages.WorkerFailed) and message.kind == "miscomputation":
             self.quarantines.handle_miscomputation(name, message)
         if isinstance(message, messages.Heartbeat):
@@ -240,9 +249,8 @@ class Coordinator:
             and message.job_id in self.jobs
         ):
             job = self.jobs[message.job_id]
-            with job.isolate_errors():
+            with self.isolation.isolate_job(job):
                 job.handle_message(name, message)
-            job.writer.flush()
             self.table.rotation.wake_jobs([message.job_id])
         elif isinstance(message, messages.ChunksLost | messages.ChunksFound):
             self.archive.handle_changed_copies(message.job_id)
@@ -252,12 +260,12 @@ class Coordinator:
         if job_id in self.jobs:
             job = self.jobs[job_id]
             previous = job.writer.confirmed
-            with job.isolate_errors():
+            with self.isolation.isolate_job(job):
                 job.handle_written()
                 record_job_change(job, previous)
-            job.writer.flush()
             record = job.writer.confirmed
-            self.verdicts.update_job(job)
+            with self.isolation.isolate_job(job):
+                self.verdicts.update_job(job)
             self.table.listing_version += not _is_progress(previous, record)
             self.table.rotation.wake_jobs([job_id])
             return
@@ -280,79 +288,105 @@ class Coordinator:
 
     def handle_history(self, request: HistoryRequest, rows: list[HistoryRow]) -> None:
         """Pass history `rows` to the job that asked for them."""
-        self.verdicts.lost_steps.handle_history(request, rows)
         if (job := self.jobs.get(request.job_id)) is not None:
-            job.recomputer.digests.handle_history(request, rows)
-            job.backups.digests.handle_history(request, rows)
+            with job.isolate_errors():
+                job.recomputer.digests.handle_history(request, rows)
+                job.backups.digests.handle_history(request, rows)
+        self.verdicts.lost_steps.handle_history(request, rows)
 
     def handle_file_list(self, job_id: str, file_list: bytes) -> None:
         """Pass `file_list`, which is empty if it is lost, to the job that asked for it."""
         if (job := self.jobs.get(job_id)) is not None:
-            with job.isolate_errors():
+            with self.isolation.isolate_job(job):
                 job.handle_file_list(file_list)
-            job.writer.flush()
             self.table.rotation.wake_jobs([job_id])
 
+    def handle_archive_result(self, result: ArchiveResult) -> None:
+        """Pass the `result` of its request to the archive."""
+        self.archive.handle_result(result)
+
     def advance(self) -> None:
-        """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""
+        """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed.
+
+        A task that raises is repeated by the next call, and does not keep the others from running.
+        """
+        for subject, task in (
+            ("the nodes' timeouts", self._end_silent_sessions),
+            ("the state of the log", self._record_log_change),
+            ("the check of the nodes", self._check_nodes),
+            ("the quarantines", self._quarantine_nodes),
+            ("the verdicts", self.verdicts.advance),
+            ("the queue", self._grant_nodes),
+            ("the jobs", self._advance_jobs),
+            ("the search for disk space", self._disk_relief.advance),
+            ("the archive", lambda: self.archive.advance(self._advanced_jobs)),
+            ("the handovers", self._answer_departure_requests),
+        ):
+            with self.isolation.isolate_task(subject):
+                task()
+
+    def _end_silent_sessions(self) -> None:
         for name in self.membership.find_silent_members():
             cause = f"it was silent for {self.membership.get_silence_seconds(name):g} s"
             for job in self.jobs.values():
                 job.policy.add_silence(name, job.run.nodes if job.run else ())
             self.environment.disconnect(name)
             self.handle_disconnect(name, cause)
+        self.membership.end_exclusions()
+
+    def _end_failed_session(self, name: str, error: Exception) -> None:
+        """Drop a node whose message was not handled. Its next `Join` repeats all that matters."""
+        self.isolation.record_error(f"node {name}", error)
+        self.environment.disconnect(name)
+        if name in self.membership.members:
+            self.handle_disconnect(name, "the controller cannot handle its messages")
+
+    def _record_log_change(self) -> None:
         record_log_change(self.membership, self.jobs.values(), self._recorded_log_problem)
         self._recorded_log_problem = self.membership.log_problem
-        self.membership.end_exclusions()
-        with self._isolate_task("the check of the nodes"):
-            self.table.missing_workers.advance()
-            request_link_measurements(self.environment, self.membership)
-            self._link_survey.advance()
+
+    def _check_nodes(self) -> None:
+        self.table.missing_workers.advance()
+        request_link_measurements(self.environment, self.membership)
+        self._link_survey.advance()
+
+    def _quarantine_nodes(self) -> None:
         while self._joined_reports:
-            self.quarantines.handle_miscomputation(*self._joined_reports.popitem())
+            name, report = self._joined_reports.popitem()
+            try:
+                self.quarantines.handle_miscomputation(name, report)
+            except Exception as error:
+                if name not in self.membership.members:
+                    raise
+                self._end_failed_session(name, error)
         self.quarantines.quarantine_outvoted_nodes()
         self.quarantines.store_clean_times()
-        self.verdicts.advance()
-        with self._isolate_task("the queue"):
-            if self.queue.is_decision_due():
-                self.queue.grant_nodes(
-                    self.jobs.values(), self.archive.count_stored_bytes(self.queue.registry)
-                )
-                self.table.rotation.wake_jobs(
-                    key for key, grant in self.queue.grants.items() if grant.nodes
-                )
+
+    def _grant_nodes(self) -> None:
+        if self.queue.is_decision_due():
+            self.queue.grant_nodes(
+                self.jobs.values(), self.archive.count_stored_bytes(self.queue.registry)
+            )
+            self.table.rotation.wake_jobs(
+                key for key, grant in self.queue.grants.items() if grant.nodes
+            )
+
+    def _advance_jobs(self) -> None:
+        self._advanced_jobs = []
         jobs = self.table.rotation.select_jobs(self.jobs, self.environment.get_time())
         for job in jobs:
             if job.context.is_sealed:
                 with job.isolate_errors():
                     self.succession.advance_sealed_job(job)
-            with job.isolate_errors():
-                if not job.record.is_successor_due:
-                    release_origins(self.table, self.archive.index, job)
-                if load_parent(self.archive, job):
-                    job.advance()
-            self.verdicts.update_job(job)
-            job.writer.flush()
-        with self._isolate_task("the search for disk space"):
-            self._disk_relief.advance()
-        with self._isolate_task("the archive"):
-            self.archive.advance(jobs)
+            with self.isolation.isolate_job(job):
+                with job.isolate_errors():
+                    if not job.record.is_successor_due:
+                        release_origins(self.table, self.archive.index, job)
+                    if load_parent(self.archive, job):
+                        job.advance()
+                self.verdicts.update_job(job)
+        self._advanced_jobs = jobs
         self._running_jobs = [job for job in jobs if job.run is not None]
-        with self._isolate_task("the handovers"):
-            self._answer_departure_requests()
-
-    @contextmanager
-    def _isolate_task(self, name: str) -> Iterator[None]:
-        """Let jobs and commands continue if the task `name` raises, as it would in every term.
-
-        Use this only for a task that the next `advance` repeats, and whose omission loses nothing.
-        """
-        try:
-            yield
-        except Exception as error:
-            if self.task_errors.get(name) != repr(error):
-                self.task_errors[name] = repr(error)
-                logger.exception("%s has failed, and will be repeated", name)
 
     def _answer_departure_requests(self) -> None:
         requests = self._departure_requests & self.membership.leaving

@@ -105,6 +105,7 @@ async def get_metadata_health(controller: Controller, request: web.Request) -> a
         repaired_keys=tuple(sorted(store.repaired_keys)),
         lost_keys=tuple(sorted(store.lost_keys)),
         unknown_job_ids=tuple(sorted(active.coordinator.table.unknown_job_ids)) if active else (),
+        controller_errors=dict(active.coordinator.isolation.errors) if active else {},
         log=controller.log.status if controller.log else api.LogStatus(problem=controller.problem),
     )
 

@@ -2,10 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any
 
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.metadata.attachments import AttachmentStore
@@ -56,16 +55,16 @@ class MetadataMaintenance:
         self._stored_nodes = dict(coordinator.membership.known)
         self._node_write_lock = asyncio.Lock()
 
-    def list_loops(self) -> list[Coroutine[Any, Any, None]]:
-        """Return the coroutines to run until the term ends."""
+    def list_loops(self) -> list[Callable[[], Awaitable[None]]]:
+        """Return the loops to run until the term ends."""
         return [
-            self._store_nodes_forever(),
-            self._compact_forever(),
-            self._check_space_forever(),
-            self._compact_archive_forever(),
-            self._release_file_lists_forever(),
-            self._delete_unused_blocks_forever(),
-            self._pack_history_forever(),
+            self._store_nodes_forever,
+            self._compact_forever,
+            self._check_space_forever,
+            self._compact_archive_forever,
+            self._release_file_lists_forever,
+            self._delete_unused_blocks_forever,
+            self._pack_history_forever,
         ]
 
     async def _store_nodes_forever(self) -> None:

@@ -4,8 +4,8 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -29,7 +29,12 @@ from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.blobs import read_file_list
 from soapstone.controller.metadata.history import read_rows
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction, WriteRefusedError
+from soapstone.controller.metadata.store import (
+    MAX_OPERATIONS,
+    MetadataUnavailableError,
+    Transaction,
+    WriteRefusedError,
+)
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.options import ControllerOptions
@@ -176,18 +181,21 @@ class ActiveController:
     async def run(self) -> None:
         """Drive the jobs until the term ends with `DeposedError` or an unexpected exception."""
         self._start_task(self._outbox.send_forever())
-        self._start_task(self._advance_forever())
         self._start_task(self._write_batches_forever())
-        self._start_task(self._store_registry_forever())
-        self._start_task(self.event_log.store_events_forever(self.wait_for_advance))
-        self._start_task(self._continue_recoveries())
-        self._start_task(self.backup_search.search_forever(self.coordinator, self._start_job_task))
-        self._start_task(self.estimates.size_deferred_jobs_forever())
+        loops = [
+            self._advance_forever,
+            self._store_registry_forever,
+            partial(self.event_log.store_events_forever, self.wait_for_advance),
+            self._continue_recoveries,
+            partial(self.backup_search.search_forever, self.coordinator, self._start_job_task),
+            self.estimates.size_deferred_jobs_forever,
+            *self.maintenance.list_loops(),
+        ]
         if not self.options.awaits_client:  # `train` hashes the files of its job itself.
             migration = TokenHashMigration(self.coordinator, self.options.data_roots)
-            self._start_task(migration.upgrade_jobs_forever())
-        for loop in self.maintenance.list_loops():
-            self._start_task(loop)
+            loops.append(migration.upgrade_jobs_forever)
+        for loop in loops:
+            self._start_task(self._repeat_after_errors(loop))
         try:
             raise await asyncio.shield(self._ended)
         finally:
@@ -204,19 +212,19 @@ class ActiveController:
             channel.send(refusal)
             return
         name = join.node.name
-        with self._guard_coordinator():
-            self._end_session(name)
-            self._channels[name] = channel
-            self.coordinator.handle_join(join)
-            self.read_grants.handle_join(name)
+        self._end_session(name)
+        self._channels[name] = channel
+        self.coordinator.handle_join(join)
+        if name not in self._channels:
+            return
+        self.read_grants.handle_join(name)
         logger.info("node %s joined", name)
         self._has_event.set()
         try:
             await self._receive_messages(name, channel)
         finally:
             if self._channels.get(name) is channel:
-                with self._guard_coordinator():
-                    self._end_session(name)
+                self._end_session(name)
 
     async def confirm_changes(self, writer: RecordWriter) -> None:
         """Return once the changes that a command has made through `writer` are durable."""
@@ -339,8 +347,7 @@ class ActiveController:
             message = await channel.receive(note_progress)
             if self._channels.get(name) is not channel:
                 return
-            with self._guard_coordinator():
-                self.coordinator.handle_message(name, message)
+            self.coordinator.handle_message(name, message)
             if isinstance(message, messages.GrantsSet):
                 self.read_grants.handle_answer(name, message)
             if isinstance(message, messages.WorkerFailed):
@@ -450,7 +457,7 @@ class ActiveController:
     async def _access_archive(self, request: ArchiveRequest) -> None:
         execute_request = self._archive_store.execute_request
         result = await self._threads.repeat_call(CallKind.ARCHIVE, execute_request, request)
-        self.coordinator.archive.handle_result(result)
+        self.coordinator.handle_archive_result(result)
         if isinstance(result, RestoredJobs) and not result.jobs:
             self._wake_waiters()
         self._has_event.set()
@@ -524,6 +531,18 @@ class ActiveController:
             blocks = {}
         self._outbox.add_message(channels, replace(message, blocks=blocks))
 
+    async def _repeat_after_errors(self, loop: Callable[[], Awaitable[None]]) -> None:
+        """Start `loop` again after an exception that does not concern the term."""
+        while True:
+            try:
+                return await loop()
+            except (DeposedError, MetadataUnavailableError, WriteRefusedError):
+                raise
+            except Exception as error:
+                name = getattr(loop, "func", loop).__name__.strip("_")
+                self.coordinator.isolation.record_error(f"a call of {name}", error)
+            await asyncio.sleep(self.options.timeouts.retry_seconds)
+
     def _start_job_task(
         self, job_id: str, work: Callable[[], Awaitable[None]]
     ) -> asyncio.Task[None]:
@@ -554,14 +573,6 @@ class ActiveController:
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
         if not task.cancelled() and (error := task.exception()) is not None:
-            self._end_term(error)
-
-    @contextmanager
-    def _guard_coordinator(self) -> Iterator[None]:
-        """End the term if the coordinator raises, because its state is then undefined."""
-        try:
-            yield
-        except Exception as error:
             self._end_term(error)
 
     def _end_term(self, error: BaseException) -> None:

@@ -1,6 +1,7 @@
 """Carries quarantines and verdicts to every job that they concern, resident or archived.
 
-Everything here follows from the registry and the records, so a failover repeats it.
+Everything here follows from the registry and the records, so a failover repeats it. A pass
+that raises does not count as done, so a request then examines its own job's ancestors.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -65,10 +66,10 @@ class VerdictTracker:
         """Update all resident jobs after a change, and continue the pass over the archive."""
         self._examine_tombstones()
         while self._applied != (inputs := self._get_inputs()):
-            self._applied = inputs
             self._unexamined_ids = None
             for machine in list(self._table.jobs.values()):
                 self.update_job(machine)
+            self._applied = inputs
         self._examine_archive()
 
     def update_job(self, machine: JobMachine) -> None:
@@ -157,10 +158,10 @@ class VerdictTracker:
         index = self._archive.index
         quarantines = registry.quarantines, registry.lifted_quarantines
         if self._examined_quarantines != quarantines and index.is_complete:
-            self._examined_quarantines = quarantines
             resident = (build_tombstone(writer.desired) for writer in self._table.deleted.values())
             archived = (entry for entry in index.entries.values() if entry.state is None)
             self._judge_tombstones(chain(resident, archived))
+            self._examined_quarantines = quarantines
 
     def _judge_tombstones(self, tombstones: Iterable[ArchiveEntry]) -> None:
         if changes := judge_deleted_jobs(self._registry, self.by_job_id, tombstones):
@@ -182,9 +183,10 @@ class VerdictTracker:
         for _ in range(min(ENTRIES_PER_ADVANCE, len(self._unexamined_ids))):
             if len(self._loading_ids) >= MAX_LOADING_JOB_COUNT:
                 return
-            entry = archive.index.entries.get(self._unexamined_ids.pop())
-            if entry is not None and self._is_outdated(entry):
-                self._loading_ids.add(entry.job_id)
+            if (entry := archive.index.entries.get(self._unexamined_ids.pop())) is not None:
+                self._loading_ids.add(entry.job_id)  # Its machine decides if the entry raises.
+                if not self._is_outdated(entry):
+                    self._loading_ids.remove(entry.job_id)
 
     def _is_outdated(self, entry: ArchiveEntry) -> bool:
         if entry.state is None:
