@@ -32,6 +32,7 @@ from tests.support.jobs import compute_reference_digests
 
 ENDLESS = ("steps=1000000", "optimizer.schedule=constant")
 WIDE_FRACTION = 0.7
+SWEEP_THREAD_COUNT = 4
 LISTED_JOB_INTERVAL = 4  # Each such paused job has a tenth of the corpus.
 MAX_BLOCKED_SECONDS = 1.0
 MAX_COMMAND_SECONDS = {"status": 1.0, "submit": 10.0}
@@ -128,9 +129,12 @@ class Lab:
         job = replace(self.corpus_job, global_batch_size=width, resources=Resources(width, width))
         with self.time_phase(f"a job on {width} nodes and a sweep are submitted"):
             self.running_ids.append(self.submit_job(job, USERS[0], strategy="data"))
-            for index in range(self.options.sweep):
-                job = self.build_small_job(replace(self.corpus_job, seed=index % 2), f"s{index}")
-                self.running_ids.append(self.submit_job(job, USERS[1]))
+            sweep = [
+                self.build_small_job(replace(self.corpus_job, seed=index % 2), f"sweep{index}")
+                for index in range(self.options.sweep)
+            ]
+            with ThreadPoolExecutor(SWEEP_THREAD_COUNT) as executor:
+                self.running_ids += executor.map(lambda job: self.submit_job(job, USERS[1]), sweep)
         self.wait_for_commits("all of them commit")
 
     def get_steps(self) -> dict[str, int]:

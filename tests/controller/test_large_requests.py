@@ -3,11 +3,14 @@
 import asyncio
 from contextlib import suppress
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller import shared_calls
+from soapstone.controller.http import application
 from soapstone.protocol import file_lists, specification_blobs
-from soapstone.protocol.api import Specification
+from soapstone.protocol.api import Specification, Submission
 from soapstone.spec import fingerprint
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, InputFile, TokenFile
@@ -38,10 +41,14 @@ def loop_calls(monkeypatch):
     return names
 
 
-def test_submissions_and_updates_process_their_files_in_a_thread(tmp_path, loop_calls):
-    paths = (f"{tmp_path}/data/{index}.bin" for index in range(3000))
+def build_large_job(directory):
+    paths = (f"{directory}/data/{index}.bin" for index in range(3000))
     files = tuple(TokenFile(InputFile(path, 200, "0"), "uint16", 0, 100) for path in paths)
-    job = build_job(data=replace(build_job().data, files=files), gradient_version=2)
+    return build_job(data=replace(build_job().data, files=files), gradient_version=2)
+
+
+def test_submissions_and_updates_process_their_files_in_a_thread(tmp_path, loop_calls):
+    job = build_large_job(tmp_path)
     with ThreadedController(tmp_path, data_roots=(str(tmp_path),)) as controller:
         client = controller.client
         client.check_job(Specification(job))
@@ -52,3 +59,11 @@ def test_submissions_and_updates_process_their_files_in_a_thread(tmp_path, loop_
         client.update_job(job_id, Specification(replace(job, name="new")))
         assert client.get_job(job_id) == replace(job, name="new")
     assert not loop_calls
+
+
+def test_a_large_request_is_not_sent_again_while_it_is_checked(tmp_path, monkeypatch):
+    monkeypatch.setattr(shared_calls, "RESULT_WAIT_SECONDS", 0)
+    monkeypatch.setattr(application, "REPETITION_BYTES_PER_SECOND", 1000)
+    body = msgspec.json.encode(Submission(Specification(build_large_job(tmp_path)), "key"))
+    with ThreadedController(tmp_path, data_roots=(str(tmp_path),)) as controller:
+        assert controller.send_request("POST", "/jobs", body)[0] == 200

@@ -24,6 +24,7 @@ class ArchiveIndex:
         self.is_complete = True
         self._listed: list[ArchiveEntry] = []
         self._end_keys: list[tuple[float, str]] = []
+        self._failure_keys: list[tuple[float, str]] = []
 
     def add_entry(self, entry: ArchiveEntry) -> None:
         """Add `entry`, unless its job has one."""
@@ -32,6 +33,8 @@ class ArchiveIndex:
         if entry.state is not None:
             insort(self._listed, entry, key=_get_sort_key)
             insort(self._end_keys, entry.get_end_key())
+        if entry.state == "failed":
+            insort(self._failure_keys, entry.get_end_key())
         if entry.optional_bytes:
             self.optional_bytes[entry.job_id] = entry.optional_bytes
         for group in entry.groups:
@@ -45,10 +48,16 @@ class ArchiveIndex:
         if entry.state is not None:
             del self._listed[bisect_left(self._listed, entry.sort_key, key=_get_sort_key)]
             del self._end_keys[bisect_left(self._end_keys, entry.get_end_key())]
+        if entry.state == "failed":
+            del self._failure_keys[bisect_left(self._failure_keys, entry.get_end_key())]
         self.optional_bytes.pop(job_id, None)
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].discard(job_id)
+
+    def count_failures(self, since: float) -> int:
+        """Return the number of failed jobs that ended at or after that Unix time."""
+        return len(self._failure_keys) - bisect_left(self._failure_keys, (since, ""))
 
     def iterate_by_end(self, ended_before: float) -> Iterator[ArchiveEntry]:
         """Yield the undeleted jobs that ended before that Unix time, the latest first."""

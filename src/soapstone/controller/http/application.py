@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -47,6 +48,9 @@ STORE_CALLS_PER_REQUEST = 8
 TIMEOUT_MESSAGE = "waiting for the metadata store, the planner or the nodes"
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
+# A request that is still in progress is repeated here for a second for each of these bytes, so that
+# its client need not send them again. The client waits four times as long.
+REPETITION_BYTES_PER_SECOND = 1e6
 JOB_PATHS = ("/jobs", "/admission", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 API_ROUTES = (
     *ROUTES,
@@ -150,6 +154,15 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         if len(body) > api.MAX_SMALL_REQUEST_BYTES:
             async with large_request_lock:
                 await asyncio.sleep(len(body) / LARGE_REQUEST_BYTES_PER_SECOND)
+        deadline = time.monotonic() + len(body) / REPETITION_BYTES_PER_SECOND
+        while True:
+            try:
+                return await call_handler(request, timeout_seconds)
+            except InProgressError:
+                if time.monotonic() + timeout_seconds > deadline:
+                    raise
+
+    async def call_handler(request: web.Request, timeout_seconds: float) -> web.Response:
         active = _get_active(controller)
         async with asyncio.timeout(timeout_seconds), _confirm_errors(active, request):
             await active.verify_term()  # No other controller has answered from a later state.

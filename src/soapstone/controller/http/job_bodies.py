@@ -21,6 +21,8 @@ from soapstone.spec.size_limits import MAX_CONFIG_BYTES, check_size
 
 T = TypeVar("T")
 
+_BODY_KEY = "job_body"
+
 
 class JobBody(NamedTuple):
     """The job of a request, with its `submission` if it is one. Repetitions have the same `key`."""
@@ -61,9 +63,13 @@ async def read_job_body(
     body = await request.read()
     if len(body) <= api.MAX_SMALL_REQUEST_BYTES:
         return decode_body(body, partial(_decode_job, hash_bytes(body), is_submission))
-    key = await asyncio.to_thread(hash_bytes, body)
-    decode = partial(compute_in_thread, decode_body, body, partial(_decode_job, key, is_submission))
-    result: JobBody = await active.job_calls.await_result(("body", key, is_submission), decode)
+    if _BODY_KEY not in request:
+        key = await asyncio.to_thread(hash_bytes, body)
+        decode = partial(decode_body, body, partial(_decode_job, key, is_submission))
+        request[_BODY_KEY] = await active.job_calls.await_result(
+            ("body", key, is_submission), partial(compute_in_thread, decode)
+        )
+    result: JobBody = request[_BODY_KEY]
     return result
 
 

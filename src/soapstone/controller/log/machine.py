@@ -44,6 +44,8 @@ from soapstone.protocol.witness import (
 logger = logging.getLogger(__name__)
 
 SELECTION_SECONDS = 0.25
+# A selection takes about 20 us for each node. A new or lost session causes one at once.
+SELECTION_SECONDS_PER_NODE = 0.002
 
 
 class _Write(NamedTuple):
@@ -287,7 +289,8 @@ class MetadataLog:
     def _advance_followers(self) -> bool:
         """Bring the present and future witnesses up to date. Return whether any was behind."""
         assert self.state is not None
-        if self._get_time() - self._selected_at >= SELECTION_SECONDS:
+        interval_seconds = max(SELECTION_SECONDS, SELECTION_SECONDS_PER_NODE * len(self.peers))
+        if self._get_time() - self._selected_at >= interval_seconds:
             self._select_followers(self.state)
         is_copying = False
         for peer in self._followers:

@@ -3,8 +3,7 @@
 import heapq
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import islice, takewhile
-from math import inf
+from itertools import islice
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -22,6 +21,8 @@ from soapstone.protocol.record import FINAL_STATES, JobState
 MAX_SUMMARIZED_JOBS = 100
 MAX_LOST_JOBS = 1000
 RECENT_FAILURE_SECONDS = 24 * 3600
+MAX_UNCACHED_JOBS = 100
+STATUS_REUSE_SECONDS = 1.0
 
 ListedJob = JobMachine | ArchiveEntry
 
@@ -38,6 +39,8 @@ class JobListing:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self._archive = coordinator.archive
+        self._idle_statuses: dict[JobMachine, tuple[object, api.JobStatus]] = {}
+        self._idle_version: object = None
 
     def find_job(self, job_id: str) -> ListedJob | None:
         """Return the job's machine or entry, or None if it is deleted, not stored or not read."""
@@ -108,8 +111,9 @@ class JobListing:
 
     def _count_recent_failures(self) -> int:
         since = self._coordinator.environment.get_unix_time() - RECENT_FAILURE_SECONDS
-        recent = takewhile(lambda item: item.end_key[0] >= since, self._iterate_ended_jobs(inf))
-        return sum(item.state == "failed" for item in recent)
+        records = filter(None, (machine.writer.confirmed for machine in self._list_machines()))
+        count = sum(item.visible_state == "failed" and item.end_order >= since for item in records)
+        return count + self._archive.index.count_failures(since)
 
     def are_served(self, jobs: Sequence[ListedJob]) -> bool:
         """Return whether `jobs` may be shown. A new controller first hears from the stores."""
@@ -144,6 +148,26 @@ class JobListing:
             quarantines=quarantines,
         )
 
+    def get_listed_status(self, job: ListedJob) -> api.JobStatus:
+        """Like `build_status`, for a listing of many jobs.
+
+        It reuses the status of a job without workers while its record, its copies and the nodes are
+        unchanged, for up to `STATUS_REUSE_SECONDS`.
+        """
+        coordinator = self._coordinator
+        if not isinstance(job, JobMachine) or job.run or len(coordinator.jobs) <= MAX_UNCACHED_JOBS:
+            return self.build_status(job)
+        membership = coordinator.membership
+        period = coordinator.environment.get_time() // STATUS_REUSE_SECONDS
+        if (version := (period, membership.version, membership.log_problem)) != self._idle_version:
+            self._idle_version = version
+            self._idle_statuses = {}
+        survey = job.replicas.survey
+        key = (job.writer.confirmed, survey, survey.version, len(survey.unanswered))
+        if (cached := self._idle_statuses.get(job)) is None or cached[0] != key:
+            cached = self._idle_statuses[job] = (key, self.build_status(job))
+        return cached[1]
+
     def build_summary(self) -> api.JobSummary:
         """Return the totals over all jobs."""
         archive = self._archive
@@ -153,7 +177,7 @@ class JobListing:
         job_counts = Counter(status.get_shown_state(record, log_problem) for record in records)
         job_counts += Counter(archive.totals.job_counts)
         statuses = [
-            self.build_status(machines[record.job_id]) for record in records if record.latest
+            self.get_listed_status(machines[record.job_id]) for record in records if record.latest
         ]
         job_ids = archive.redundancy.underreplicated_ids
         lost_ids = archive.redundancy.lost_ids

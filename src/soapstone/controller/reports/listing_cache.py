@@ -85,7 +85,7 @@ class ListingCache:
         return self._encode_job(job, starts if is_queue else None)
 
     def _encode_job(self, job: ListedJob, starts: Mapping[str, float] | None) -> bytes:
-        status = self._listing.build_status(job)
+        status = self._listing.get_listed_status(job)
         if starts is not None:
             status = api.build_queue_entry(status, starts.get(status.job_id))
         return msgspec.json.encode(status)

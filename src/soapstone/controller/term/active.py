@@ -182,7 +182,7 @@ class ActiveController:
         """Drive the jobs until the term ends with `DeposedError` or an unexpected exception."""
         self._start_task(self._outbox.send_forever())
         self._start_task(self._write_batches_forever())
-        loops = [
+        loops: list[Callable[[], Awaitable[None]]] = [
             self._advance_forever,
             self._store_registry_forever,
             partial(self.event_log.store_events_forever, self.wait_for_advance),
