@@ -4,6 +4,7 @@ A large one is decoded in a thread, once for all of its repetitions that arrive 
 """
 
 import asyncio
+import weakref
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -21,7 +22,8 @@ from soapstone.spec.size_limits import MAX_CONFIG_BYTES, check_size
 
 T = TypeVar("T")
 
-_BODY_KEY = "job_body"
+# By the id of a live request, which is not hashable. Its handler may be repeated.
+_bodies: dict[int, "JobBody"] = {}
 
 
 class JobBody(NamedTuple):
@@ -63,14 +65,14 @@ async def read_job_body(
     body = await request.read()
     if len(body) <= api.MAX_SMALL_REQUEST_BYTES:
         return decode_body(body, partial(_decode_job, hash_bytes(body), is_submission))
-    if _BODY_KEY not in request:
+    if id(request) not in _bodies:
         key = await asyncio.to_thread(hash_bytes, body)
         decode = partial(decode_body, body, partial(_decode_job, key, is_submission))
-        request[_BODY_KEY] = await active.job_calls.await_result(
+        _bodies[id(request)] = await active.job_calls.await_result(
             ("body", key, is_submission), partial(compute_in_thread, decode)
         )
-    result: JobBody = request[_BODY_KEY]
-    return result
+        weakref.finalize(request, _bodies.pop, id(request))
+    return _bodies[id(request)]
 
 
 def _decode_job(key: str, is_submission: bool, body: bytes) -> JobBody:
