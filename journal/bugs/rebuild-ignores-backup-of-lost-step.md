@@ -1,12 +1,11 @@
-# `rebuild` of an ended job ignores the backup of the lost step itself
+# `rebuild` of an ended job ignored the backup of the lost step itself
 
 **Found by.** An independent model tester, operator's tools: `rebuild_ignores_backup_of_lost_step`.
 
 **Symptom.** A finished job lost both copies of its last step, and `rebuild` recomputed all steps although that step had an intact backup.
 
-**Cause.** Workers store only steps that they compute, so a rebuild needs an earlier state, unless the job trains on.
+**Cause.** Workers stored only steps that they computed, so a rebuild needed an earlier state, unless the job trained on.
 
-**Open.** It costs time and loses nothing: the backup can be used directly. The fix is a run that loads a state and stores it without a step, which changes the
-workers' commit path and was not attempted.
+**Fix.** Unless the job trains on, the workers store the step that they have loaded, and compute nothing. That confirms no suspect step.
 
-**Test.** `tests/known_issues/test_lost_records.py`, expected to fail.
+**Test.** `test_a_stopped_job_is_rebuilt_from_the_backup_of_the_lost_step` in `tests/simulation/test_backup_sources.py`.

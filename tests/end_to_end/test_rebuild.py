@@ -1,6 +1,7 @@
 """`soapstone rebuild`, after both copies of chunks of the committed step are permanently lost."""
 
 import json
+import shutil
 
 import pytest
 
@@ -61,6 +62,12 @@ def test_rebuild_starts_from_the_newest_backup_that_has_the_committed_digest(tmp
     (directory,) = backups.iterdir()
     for segment in run.glob("state/**/*.segment"):
         segment.unlink()
+    assert "from the backup of step 14" in run_command("rebuild", run).stderr
+    segments = list(run.glob("state/**/*.segment"))
+    assert {segment.name.partition("-")[0] for segment in segments} == {"14"}
+    for segment in segments:
+        segment.unlink()
+    shutil.rmtree(directory / "step-14")
     manifest = read_json(directory / "step-12/state.json")
     (directory / "step-12/state.json").write_text(json.dumps(manifest | {"digest": "0" * 32}))
     weights = bytearray((directory / "step-9/model.safetensors").read_bytes())

@@ -2,17 +2,14 @@
 
 import pytest
 
-from soapstone.controller.commands.recomputation_commands import list_rebuild_backup_steps
 from soapstone.controller.metadata.history import read_rows
-from soapstone.spec.job import Checkpoint
 from tests.support.simulation.accepted_loss import accept_loss
-from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.jobs import hold_job, start_job
 from tests.support.simulation.migrated_backups import (
     prepare_job,
     upgrade_job,
     wait_for_missing_steps,
 )
-from tests.support.simulation.recomputation import replace_nodes
 from tests.support.simulation.world import World
 
 
@@ -36,12 +33,3 @@ def test_backups_of_the_first_release_that_two_other_hosts_lack_are_reported():
     world.local_backups |= {"node1": {}, "node2": {}}
     upgrade_job(world, job_id, 10)
     assert wait_for_missing_steps(world, job_id) == (10, 20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers store only computed steps")
-def test_the_rebuild_of_a_finished_job_may_load_the_backup_of_its_last_step():
-    world = World(seed=1, node_count=2)
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="s3://bucket"))
-    finish_job(world, job_id)
-    step = replace_nodes(world, job_id)
-    assert step in list_rebuild_backup_steps(world.coordinator.jobs[job_id], resumes_job=True)

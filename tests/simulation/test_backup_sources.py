@@ -87,7 +87,7 @@ class BackupCluster:
 
     def start_rebuild(self):
         replace_nodes(self.world, self.job_id)
-        steps = recomputation_commands.list_rebuild_backup_steps(self.machine, False)
+        steps = recomputation_commands.list_rebuild_backup_steps(self.machine)
         found = self.find_backup(steps)
         self.world.run_command(recomputation_commands.rebuild_job, self.job_id, False, found)
 
@@ -176,6 +176,33 @@ def test_one_node_that_cannot_read_a_backup_does_not_exclude_it(monkeypatch, kin
     cluster.failing_nodes = {name}
     result = wait_for_result(cluster.world, cluster.job_id).recomputation
     assert (result.error, result.first_step, set(cluster.loaded_steps)) == (None, 101, {100})
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("state", ["finished", "paused"])
+def test_a_stopped_job_is_rebuilt_from_the_backup_of_the_lost_step(
+    monkeypatch, state, has_failover
+):
+    cluster = BackupCluster(monkeypatch)
+    world, job_id = cluster.world, cluster.job_id
+    if state == "finished":
+        world.run_command(job_commands.resume_job, job_id)
+        world.wait_for_status(job_id, "finished", seconds=600)
+    else:
+        world.run_command(job_commands.back_up_step, job_id, None, False)
+    world.queue.run_for(10)
+    step = cluster.machine.record.step
+    cluster.machine.writer.update(suspect_steps=(step, step))
+    cluster.start_rebuild()
+    if has_failover:
+        world.run_until(lambda: cluster.loaded_steps)
+        fail_over(world)
+        world.wait_for_status(job_id)
+    assert wait_for_result(world, job_id).recomputation.error is None
+    world.queue.run_for(10)
+    status = world.get_status(job_id)
+    assert (status.state, status.step, status.copy_count) == (state, step, 2)
+    assert (set(cluster.loaded_steps), status.suspect_steps) == ({step}, (step, step))
 
 
 def test_a_backup_that_two_nodes_cannot_load_is_excluded(monkeypatch):

@@ -570,6 +570,8 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     # True if a kept process may compute on in its old mesh. It then sends `WorkerListening` once it
     # is idle, and stops at `ConnectMesh`.
     continues_step: bool = False
+    # True if the worker computes nothing, and stores `step` itself, with a skipped step's metrics.
+    stores_loaded_step: bool = False
 
 
 class WorkerListening(JobMessage, frozen=True, kw_only=True):

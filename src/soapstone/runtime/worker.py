@@ -180,7 +180,8 @@ class _Worker:
             start.source.key if start.source else None,
             functools.partial(
                 engine.state.check.verify_chunks,
-                includes_gradients=self._plan.snapshot_interval > 1,
+                includes_gradients=self._plan.snapshot_interval > 1
+                and not start.stores_loaded_step,
             ),
             replaying_holder=min(start.holders, key=lambda name: name == own_name, default=None),
             wait_for_turn=self._pacer.wait_for_turn,
@@ -203,6 +204,9 @@ class _Worker:
         )
         gc.collect()  # The last generation's program.
         self._link.wait_for_run()
+        if start.stores_loaded_step:
+            self._store_loaded_step(writer, partial_digest)
+            return
         for self._step in range(start.step + 1, job.last_step + 1):
             self._run_step(job, engine, writer)
 
@@ -313,6 +317,18 @@ class _Worker:
             final_metrics.set_result(engine.run_step(self._step, hooks))
         finally:
             final_metrics.cancel()  # Has an effect only if validation failed.
+
+    def _store_loaded_step(self, writer: ConcurrentWriter, loaded_digest: str) -> None:
+        def write_state() -> tuple[str, tuple[str, ...]]:
+            key = StateKey(self._step, self._start.generation)
+            partial_digest, holders = writer.write_state(key, {}, self._snapshots.groups)
+            if partial_digest != loaded_digest:
+                raise CorruptionError(f"the state of step {key.step} changed while it was stored")
+            return partial_digest, holders
+
+        metrics: Future[StepMetrics] = Future()
+        metrics.set_result(StepMetrics(self._step, None, None, 0.0, 0))
+        self._storer.submit(self._store_step, writer, write_state, metrics, messages.StepWork())
 
     def _get_logged_gradients(
         self, state: OwnedState, metrics: StepMetrics

@@ -413,6 +413,8 @@ class Worker(Process):
             self.schedule(self.queue.draw_delay(0.1), self._load_state)
         elif self.applied_step is None:  # Duplicates of `StartWorker` and `RunSteps` have arrived.
             self._received_types.discard(type(message))
+        elif is_first and self._start.stores_loaded_step:
+            self._store_step(self.applied_step, self._values)
         elif is_first:
             self._start_computing()
 
@@ -533,7 +535,7 @@ class Worker(Process):
             self._report_step(step)
 
     def _report_step(self, step):
-        loss = 1 / step if step not in self._world.empty_steps else None
+        loss = 1 / step if step not in self._world.empty_steps and step > self._start.step else None
         self._report(
             messages.StepStored,
             metrics=StepMetrics(step, loss, 1.0, 0.001, 32),

@@ -19,23 +19,11 @@ def list_lost_steps(machine: JobMachine) -> list[int]:
     return [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
 
 
-def get_max_backup_step(machine: JobMachine, resumes_job: bool) -> int:
-    """Return the latest step whose backup a rebuild can start from.
-
-    Workers store only steps that they compute. So a backup of the lost step itself serves only a
-    job that trains on from it.
-    """
-    record = machine.record
-    step = max(list_lost_steps(machine), default=0)
-    may_train = resumes_job and record.wrong_step is None and _may_resume(machine)
-    return step if may_train and step == record.step < record.last_step else step - 1
-
-
-def list_rebuild_backup_steps(machine: JobMachine, resumes_job: bool) -> range:
+def list_rebuild_backup_steps(machine: JobMachine) -> range:
     """Return the steps whose backups would shorten a rebuild."""
-    source = machine.sources.find_earlier_state(max(list_lost_steps(machine), default=0) - 1)
-    source_step = machine.sources.get_step(source)
-    return range(source_step + 1, get_max_backup_step(machine, resumes_job) + 1)
+    step = max(list_lost_steps(machine), default=0)
+    source_step = machine.sources.get_step(machine.sources.find_earlier_state(step - 1))
+    return range(source_step + 1, step + 1)
 
 
 def list_verify_backup_steps(machine: JobMachine, request: api.VerifyRequest) -> range:
@@ -88,9 +76,8 @@ def rebuild_job(
             f"job {record.job_id} has lost no chunk of its committed step or a kept one"
         )
     step = max(lost_steps)
-    max_backup_step = get_max_backup_step(machine, resumes_job)
     backup = found.backup if found else None
-    if backup is not None and backup.step > max_backup_step:
+    if backup is not None and backup.step > step:
         backup = None  # A holder has returned since it was chosen.
     source = None if backup else machine.sources.find_earlier_state(step - 1)
     is_lost = isinstance(source, Source) and source.survey.is_complete and not source.is_available
@@ -111,7 +98,7 @@ def rebuild_job(
     resumes_job = resumes_job and step == record.step
     source_step = backup.step if backup else machine.sources.get_step(source)
     restart = machine.recomputer.start(
-        "rebuild", source_step, step, resumes_job, max_backup_step=max_backup_step
+        "rebuild", source_step, step, resumes_job, max_backup_step=step
     )
     _begin_recomputation(machine, restart, backup, found)
 

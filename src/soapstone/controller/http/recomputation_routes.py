@@ -34,7 +34,7 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
     has_body = bool(await request.read())
     body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
     machine = await _find_surveyed_job(active, request)
-    steps = recomputation_commands.list_rebuild_backup_steps(machine, body.resumes_job)
+    steps = recomputation_commands.list_rebuild_backup_steps(machine)
     found = await active.backup_search.await_backup(machine, steps)
     machine = await _find_surveyed_job(active, request)
     command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job, found)

@@ -117,7 +117,7 @@ class Recomputer:
     def is_repeating(self, run: Run) -> bool:
         """Return whether the next step of `run` is a committed one.
 
-        A rebuild from a backup of the committed step itself repeats none, and ends with a commit.
+        A job that trains on from a backup of the committed step repeats none, and commits the next.
         """
         return self._writer.desired.is_recomputing and run.step < self.current.last_step
 
@@ -207,6 +207,11 @@ class Recomputer:
     def handle_step(self, job: Job, job_hash: str, run: Run, step: StoredStep) -> Restart | None:
         """Compare `step` with the history, and keep it if it is equal."""
         number = step.metrics.step
+        if run.stores_loaded_step:  # Nothing was recomputed, so this confirms no suspect step.
+            self._restore_lost_checkpoints(
+                run, build_checkpoint(self._context, job, job_hash, run, step)
+            )
+            return self.finish()
         expected = self.digests.get_digest(number)
         if expected is not None and (restart := self._compare_digest(run, step, expected)):
             return restart
@@ -232,8 +237,7 @@ class Recomputer:
             has_shared_nodes=self.current.has_shared_nodes or is_shared,
         )
         self._replace_progress_pin(Pin(PROGRESS_PIN, stored), *later_pins)
-        self._restore_lost_checkpoints(stored)
-        self._replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        self._restore_lost_checkpoints(run, stored)
         if later_pins and self._replicas.survey.is_available(later_pins[0].stored.checkpoint):
             self._update(step=later_pins[0].stored.step)
             self._replace_progress_pin(*later_pins)
@@ -426,8 +430,8 @@ class Recomputer:
         others = (pin for pin in self._writer.desired.pins if pin.name not in names)
         self._writer.update(pins=(*others, *pins))
 
-    def _restore_lost_checkpoints(self, recomputed: StoredCheckpoint) -> None:
-        """Point each checkpoint of the step that lacks a chunk to the `recomputed` copies."""
+    def _restore_lost_checkpoints(self, run: Run, recomputed: StoredCheckpoint) -> None:
+        """Point each checkpoint of the step that lacks a chunk to `run`'s `recomputed` copies."""
         survey = self._replicas.survey
         record = self._writer.desired
 
@@ -440,6 +444,7 @@ class Recomputer:
 
         pins = tuple(replace(pin, stored=restore(pin.stored)) for pin in record.pins)
         self._writer.update(latest=record.latest and restore(record.latest), pins=pins)
+        survey.add_step(recomputed.checkpoint.key, run.holdings, run.placement)
 
     def _compare_digest(self, run: Run, step: StoredStep, expected: str) -> Restart | None:
         """Return None if the recomputed `step` confirms the committed digest `expected`."""

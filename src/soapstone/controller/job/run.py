@@ -121,15 +121,26 @@ class Run:
         seconds = self._context.environment.get_time() - self._phase_started_at
         return (self._kept_seconds or 0.0) + seconds * self.is_running
 
-    def start(self, job: Job, start: Start, kept_seconds: float | None = None) -> None:
+    @property
+    def stores_loaded_step(self) -> bool:
+        """Whether the workers only store the step that they load, which follows `step`."""
+        return self.step < self.start_step
+
+    def start(
+        self,
+        job: Job,
+        start: Start,
+        kept_seconds: float | None = None,
+        stores_loaded_step: bool = False,
+    ) -> None:
         """Start a worker on every node of the plan.
 
         With `kept_seconds`, kept workers continue a step on which they have spent that time.
         """
         self._kept_seconds = kept_seconds
         continues_step = (kept_seconds or 0.0) > MIN_CONTINUED_FRACTION * self.outline.step_seconds
-        self.step = start.step
-        self.start_step = self.step
+        self.step = start.step - stores_loaded_step
+        self.start_step = start.step
         self._start = start
         writer = self._context.writer
         specification_id = writer.desired.specification_id
@@ -151,6 +162,7 @@ class Run:
                 gradient_exponent=start.gradient_exponent,
                 optimizer_scalars=start.optimizer_scalars,
                 continues_step=continues_step,
+                stores_loaded_step=stores_loaded_step,
                 source=start.sources[index] if start.sources else None,
                 holders=self._context.membership.get_addresses(self._holders[name]),
             )
@@ -317,9 +329,10 @@ class Run:
         if self.is_running or len(self._loaded) < len(self._holders):
             return
         digest = sum_digests(self._loaded.values())
-        if self._start.digest not in (None, digest):
-            kind, source = ("internal", "stored") if self._start.sources else ("input", "backed-up")
-            reason = f"{source} step {self.step} has digest {digest}, expected {self._start.digest}"
+        start = self._start
+        if start.digest not in (None, digest):
+            kind, source = ("internal", "stored") if start.sources else ("input", "backed-up")
+            reason = f"{source} step {start.step} has digest {digest}, expected {start.digest}"
             self.report_fault(Fault(kind, reason))  # type: ignore[arg-type]
             return
         self.is_running = True

@@ -81,9 +81,19 @@ class Startup:
             return outcome
         run, start = outcome
         job = replace(job, data=self._specifications.get_specification().job.data)
-        run.start(job, start, self.kept_seconds)
+        stores_loaded_step = backup is not None and self._ends_at_backup(start.step)
+        run.start(job, start, self.kept_seconds, stores_loaded_step)
         self.continue_run(run)
         return run
+
+    def _ends_at_backup(self, step: int) -> bool:
+        """Return whether the backup of `step` is a rebuild's result, and no commit follows it."""
+        record = self._context.writer.desired
+        current = record.recomputation
+        if current is None or current.last_step != step:
+            return False
+        is_stopped = current.previous or record.wrong_step or self._context.is_sealed
+        return bool(is_stopped) or not step == record.step < record.last_step
 
     def inherit_work(self, seconds: float) -> None:
         """Start the next run as after a fault, with workers that have spent `seconds` on a step."""
