@@ -33,6 +33,11 @@ SEVERE_STEP_FACTOR = 1.5
 A part that is ten times slower can seem half as slow, since its timing includes other work.
 """
 
+MAX_PREEMPTED_SPEED = 0.5
+"""A speed excuses as much preemption as the step's traffic can have caused. Below this one, the
+traffic has been preempted too, so the rate by the clock counts.
+"""
+
 PROFILE_LINK_FRACTION = 0.5
 """A healthy link carries a copy at no less than this fraction of the rate measured at join."""
 
@@ -223,10 +228,16 @@ class DelayMeter:
         rates = {name: work.compute_rate() for name, work in works.items()}
         has_peers = len(works) > 1
         usual_rate = median_high(rates.values()) if has_peers else self.usual_cpu_rate
+        usual_credit = median_low(map(_compute_credit, works.values())) if has_peers else 1.0
         delays = {}
         for name, report in reports.items():
-            cpu = max(speeds.get(name, Speed()).cpu, rates.get(name, 0.0) / (usual_rate or inf))
+            cpu = speeds.get(name, Speed()).cpu
+            if name in works and usual_rate:
+                is_exact = not (has_peers or works[name].is_rate_hidden)
+                cpu = max(0.0 if is_exact else cpu, rates[name] / usual_rate)
             factor, reference = 1 / cpu, "its usual speed"
+            if name in works and cpu < MAX_PREEMPTED_SPEED:
+                factor *= max(1.0, _compute_credit(works[name]) / usual_credit)
             if is_outpaced := spare_gflops > MIN_SLOWDOWN_FACTOR * nodes[name].gflops_per_core:
                 factor *= spare_gflops / nodes[name].gflops_per_core
                 reference = "the idle nodes' speed"
@@ -237,9 +248,8 @@ class DelayMeter:
                     seconds = step_seconds * (report.work.idle_cpu_share is not None)
                 description = f"the CPU of {name} computes at {1 / factor:.0%} of {reference}"
                 is_certain = has_peers or is_outpaced or name not in works
-                delays[name] = Delay(
-                    name, Part.CPU, factor, seconds, description, 0.0, Speed(cpu)
-                )._replace(is_certain=is_certain)
+                delay = Delay(name, Part.CPU, factor, seconds, description, speed=Speed(cpu))
+                delays[name] = delay._replace(is_certain=is_certain)
             elif name in works and not has_peers:
                 self._baselines[Part.CPU].append(_Timing(works[name].cpu_share, rates[name]))
         return delays
@@ -290,6 +300,11 @@ class DelayMeter:
                 peers,
                 is_certain=has_peers and not others,
             )
+
+
+def _compute_credit(work: NodeWork) -> float:
+    """Return the factor by which `compute_rate` exceeds the rate by the clock."""
+    return work.cpu_share * work.busy_seconds / work.cpu_seconds
 
 
 def _compute_cpu_excess(name: str, works: Mapping[str, NodeWork], factor: float) -> float:
