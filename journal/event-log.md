@@ -51,9 +51,19 @@ would make `list_jobs(None)` skip jobs. So the order by end is a second sorted l
 Only an attempt shows that a file is back, and a paused job kept its fault as its reason until then, even through hours in the queue. That was
 deliberate for one case, in which it avoids the idle nodes on which it failed. In every other case it is now `queued`.
 
-## Why the last events can be lost
+## Which events a crash can lose
 
-An event begins in the memory of the controller that notices it, so a crash before any write loses it, in every design. Writing it with its job's record, the
-third option above, closes that window only for events that have a record write. `node_lost` has none when it matters most: while too few witnesses are
-connected, no write can be released at all. Such an event can be hidden, which the first design did and which made `events` hang, or shown and possibly lost.
-All other events are shown only once they are stored. The next controller records `node_missing` for a node that is still absent.
+A crash between a record's write and the log's lost the event of a change that had been acknowledged: a job was `finished` or `cancelled` for good, without the event.
+
+| Option | Verdict |
+|---|---|
+| Acknowledge a command only after its event | It adds a write to each command, and covers no change that `status` shows by itself. |
+| Let the next controller compare each record with its last event | It restores the last state, but not `updated`, `deleted` or a pause that has ended. |
+| A key for each event in the record's transaction | The log must delete up to 400 keys with a write, and a transaction has 128 operations. |
+| The record carries the job's events that the log lacks (chosen) | No further key or write. The next controller adds those that it does not find. An ended job keeps its last event, about 150 bytes. |
+
+Events are therefore derived when a write begins, and shown once it is released. A record has at most eight, which only a log that lags by more of one job's events exceeds.
+
+An event that belongs to no write begins in the memory of the controller that notices it, so a crash can lose it in every design. `node_lost` has no write when it matters most:
+while too few witnesses are connected, none can be released. Such an event can be hidden, which the first design did and which made `events` hang, or shown and possibly lost.
+The next controller records `node_missing` for a node that is still absent. The events of a drain or a quarantine follow the registry's write as before, since one write can have a thousand.

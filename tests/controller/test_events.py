@@ -1,12 +1,13 @@
 """The stored event log, its route, the client and the `events` command."""
 
+import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from soapstone.controller.events import index
-from soapstone.controller.events.log import EVENT_PREFIX
+from soapstone.controller.events.log import EVENT_PREFIX, EventLog
 from tests.support.commands import BackgroundCommand, get_refusal, run_command, wait_until
 from tests.support.controllers import TOKEN
 from tests.support.metadata_writes import build_sweep_job
@@ -118,3 +119,25 @@ def test_a_new_term_continues_a_recovery_from_the_stored_events(tmp_path):
         recorder = controller.controller.active.coordinator.membership.events
         wait_until(lambda: job_id in recorder.interrupted_at)
         assert list(recorder.interrupted_at) == [job_id]
+
+
+def test_the_events_of_stored_changes_outlast_a_crash(tmp_path, monkeypatch):
+    async def wait_forever(_):
+        await asyncio.Event().wait()
+
+    with ThreadedController(tmp_path) as controller, monkeypatch.context() as patch:
+        client = controller.client
+        job_ids = [client.submit_job(build_sweep_job(seed)) for seed in range(2)]
+        client.list_events()
+        patch.setattr(EventLog, "_write_blocks", wait_forever)
+        client.pause_job(job_ids[0])
+        client.resume_job(job_ids[0])
+        client.cancel_job(job_ids[1])
+        client.delete_job(job_ids[1])
+    for _ in range(2):
+        with ThreadedController(tmp_path) as controller:
+            events = controller.client.list_events()
+            assert [[item.kind for item in events if item.job_id == key] for key in job_ids] == [
+                ["submitted", "paused", "resumed"],
+                ["submitted", "cancelled", "deleted"],
+            ]

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from soapstone.protocol.checkpoint import CheckpointMetadata
+from soapstone.protocol.events import Event
 from soapstone.protocol.identity import OPERATOR, format_owner
 from soapstone.spec.job import Ancestor
 
@@ -262,6 +263,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     request_ids: tuple[str, ...] = ()
     # The number of commands so far, as in `RequestLog`.
     request_count: int = 0
+    # The job's last events that the event log lacked at this write.
+    events: tuple[Event, ...] = ()
 
     # The last committed step. The data cursor is a function of it (`Job.get_positions`).
     latest: StoredCheckpoint | None = None

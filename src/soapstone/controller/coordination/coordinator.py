@@ -28,7 +28,6 @@ from soapstone.controller.nodes.node_identity import (
     remove_foreign_files,
 )
 from soapstone.controller.resident.changes import (
-    record_job_change,
     record_log_change,
     record_node_loss,
 )
@@ -262,8 +261,9 @@ class Coordinator:
             previous = job.writer.confirmed
             with self.isolation.isolate_job(job):
                 job.handle_written()
-                record_job_change(job, previous)
             record = job.writer.confirmed
+            if record is not None:
+                self.membership.events.release_events(record)
             with self.isolation.isolate_job(job):
                 self.verdicts.update_job(job)
             self.table.listing_version += not _is_progress(previous, record)

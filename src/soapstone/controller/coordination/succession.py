@@ -29,7 +29,7 @@ from soapstone.protocol.specification_blobs import compress_specification
 # successor has as its ancestor's.
 _OWN_FIELDS = frozenset(
     (
-        *("sequence", "generation", "controller", "request_ids", "request_count"),
+        *("sequence", "generation", "controller", "request_ids", "request_count", "events"),
         *("is_input_error", "ended_at", "successor_job_id", "is_successor_due"),
         *("recomputation", "plan_id", "recovery_count", "trained_tokens", "trained_seconds"),
         *("latest", "pins", "protected_generation", "missing_backups", "written_backups"),

@@ -3,6 +3,10 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
+from math import inf
+from operator import attrgetter
+
+from msgspec.structs import replace
 
 from soapstone.controller.events.index import EventBlock, EventIndex
 from soapstone.controller.events.recorder import EventRecorder
@@ -63,6 +67,21 @@ class EventLog:
                 await asyncio.sleep(0)
             self.stored_number = self.index.last_number
             self.is_loaded = len(page) < READ_BLOCK_COUNT
+        self._add_inherited_events()
+
+    def _add_inherited_events(self) -> None:
+        """Add the events that only the jobs' records have, unless the index has dropped them."""
+        inherited = self._recorder.inherited or []
+        self._recorder.inherited = None
+        blocks = self.index.blocks
+        times = {event.time for event in inherited}
+        stored = {replace(e, number=0) for block in blocks for e in block.events if e.time in times}
+        oldest_time = blocks[0].events[0].time if len(blocks) == blocks.maxlen else -inf
+        for event in sorted(inherited, key=attrgetter("time")):
+            if event in stored or event.time < oldest_time:
+                self._recorder.mark_stored([event])
+            else:
+                self.index.add_event(event)
 
     async def _write_blocks(self) -> None:
         """Write the oldest blocks with new events, and delete as many that have left the index."""
@@ -80,6 +99,10 @@ class EventLog:
             CallKind.EVENTS, self._metadata.apply_in_term, self._term, puts, (), tuple(expired_keys)
         )
         self._stored_keys += [key for key in puts if key not in self._stored_keys]
+        numbers = range(self.stored_number + 1, last_number + 1)
+        self._recorder.mark_stored(
+            e for block in blocks for e in block.events if e.number in numbers
+        )
         self.stored_number = last_number
 
 

@@ -1,8 +1,14 @@
-"""Collects the events of the state machines, without I/O."""
+"""Collects the events of the state machines, without I/O.
+
+Each write of a job's record has the job's events that the log lacks, so a stored change never
+loses its event.
+"""
 
 from collections import deque
 from collections.abc import Iterable
 from itertools import islice
+
+from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment
 from soapstone.controller.records.record_size import shorten_text
@@ -15,6 +21,7 @@ MAX_EVENT_COUNT = 100_000
 MAX_MESSAGE_LENGTH = 500
 MAX_JOB_NAME_LENGTH = 100
 MAX_NODE_COUNT = 32
+MAX_EVENTS_PER_RECORD = 8
 # The events that interrupt a job until its event `recovered`.
 FAULT_KINDS = ("node_lost", "fault")
 
@@ -23,12 +30,15 @@ class EventRecorder:
     """Keeps events in `pending` until the `EventLog` takes them.
 
     `interrupted_at` has, by job id, the time of the first loss or fault since its last commit.
+    `inherited` has the events in the records of a takeover, until the log has examined them.
     """
 
     def __init__(self, environment: Environment) -> None:
         self.pending: deque[Event] = deque(maxlen=MAX_EVENT_COUNT)
         self.interrupted_at: dict[str, float] = {}
+        self.inherited: list[Event] | None = []
         self._environment = environment
+        self._unstored: dict[str, list[Event]] = {}
         self._unconfirmed: dict[str, list[tuple[int, Event]]] = {}
 
     def record_event(
@@ -58,6 +68,25 @@ class EventRecorder:
         else:
             self._unconfirmed.setdefault(record.job_id, []).append((record.sequence, event))
 
+    def inherit_events(self, record: JobRecord) -> None:
+        """Take the events of the stored `record`, if it is loaded at the start of the term."""
+        if self.inherited is not None and record.events:
+            self.inherited += record.events
+            self._unstored[record.job_id] = list(record.events)
+
+    def list_unstored_events(self, job_id: str) -> tuple[Event, ...]:
+        """Return the last events of `job_id` that the log has not stored."""
+        return tuple(self._unstored.get(job_id, ()))
+
+    def mark_stored(self, events: Iterable[Event]) -> None:
+        """Leave `events` out of later records."""
+        for event in events:
+            if (job_id := event.job_id or "") in self._unstored:
+                stored = replace(event, number=0)
+                self._unstored[job_id] = [item for item in self._unstored[job_id] if item != stored]
+                if not self._unstored[job_id]:
+                    del self._unstored[job_id]
+
     def set_interruption_time(self, job_id: str, unix_time: float) -> None:
         """Record that the job `job_id` has been recovering since `unix_time`."""
         elapsed_seconds = max(0.0, self._environment.get_unix_time() - unix_time)
@@ -82,7 +111,7 @@ class EventRecorder:
         if record is not None and kind in FAULT_KINDS:
             self.interrupted_at.setdefault(record.job_id, self._environment.get_time())
         redacted = redact_text(message)
-        return Event(
+        event = Event(
             time=self._environment.get_unix_time(),
             kind=kind,
             severity=SEVERITIES[kind],
@@ -92,3 +121,7 @@ class EventRecorder:
             job_name=shorten_text(record.name, MAX_JOB_NAME_LENGTH) if record else None,
             step=record.step if record and step is None else step,
         )
+        if record is not None:
+            events = [*self._unstored.get(record.job_id, ()), event]
+            self._unstored[record.job_id] = events[-MAX_EVENTS_PER_RECORD:]
+        return event

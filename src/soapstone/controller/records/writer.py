@@ -1,6 +1,6 @@
 """Serializes the changes of one job record into a sequence of compare-and-swap writes."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import Environment, RecordWrite
 from soapstone.controller.records.record_size import bound_changes
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.events import Event
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.specification_blobs import BlobTable
@@ -18,6 +19,7 @@ class RecordWriter:
 
     Decisions build on `desired`. Only `confirmed`, which the metadata log has released,
     may be acted on outside the controller. It is None until a new job's first write.
+    Each write stores the result of `list_events`, which is called just before it.
     """
 
     def __init__(
@@ -26,6 +28,7 @@ class RecordWriter:
         self.desired = record
         self.confirmed = None if is_new else record
         self.blobs = BlobTable(blobs)
+        self.list_events: Callable[[], tuple[Event, ...]] = tuple
         self._environment = environment
         self._in_flight: JobRecord | None = None
         self._rows: list[HistoryRow] = []
@@ -63,6 +66,8 @@ class RecordWriter:
         if self.is_idle or self._in_flight is not None:
             return
         self._update_end_time()
+        if (events := self.list_events()) != self.desired.events:
+            self.desired = replace(self.desired, events=events)
         stored_ids = self.confirmed.get_blob_ids() if self.confirmed else set()
         needed_ids = self.desired.get_blob_ids()
         for blob_id in set(self.blobs) - stored_ids - needed_ids:

@@ -113,28 +113,32 @@ def record_registry_change(events: EventRecorder, previous: Registry, registry: 
     record_for_nodes("node_unquarantined", "it may compute again", lifted)
 
 
-def record_job_change(machine: JobMachine, previous: JobRecord | None) -> None:
-    """Record what the job's confirmed record has changed since the confirmed `previous`."""
-    events = machine.context.membership.events
-    record = machine.writer.confirmed
-    assert record is not None
+def list_record_events(machine: JobMachine) -> tuple[Event, ...]:
+    """Record what the job's next write changes, and return the events to store with it."""
+    if not machine.record.is_deleted:
+        with machine.isolate_errors():
+            _record_job_change(machine, machine.writer.confirmed)
+    return machine.context.membership.events.list_unstored_events(machine.context.job_id)
+
+
+def _record_job_change(machine: JobMachine, previous: JobRecord | None) -> None:
+    context = machine.context
+    record = machine.record
     if previous is None:
         origin = f", from job {record.origin.job_id}" if record.origin else ""
-        events.record_event("submitted", f"by {record.user}{origin}", record=record)
-    events.release_events(record)
-    if previous is None:
+        context.record_event("submitted", f"by {record.user}{origin}")
         return
     change = _describe_state_change(machine, previous, record)  # Before a commit ends a recovery.
     if record.step > previous.step:
-        _record_commit(machine.context, previous, record)
+        _record_commit(context, previous, record)
     if record.recomputation != previous.recomputation:
-        _record_recomputation(events, previous, record)
+        _record_recomputation(context, previous, record)
     if record.missing_backups.count > previous.missing_backups.count:
-        _record_skipped_backups(events, previous, record)
+        _record_skipped_backups(context, previous, record)
     if change is not None:
-        events.record_event(*change, record=record)
+        context.record_event(*change)
     if record.state in FINAL_STATES or record.is_held:
-        events.interrupted_at.pop(record.job_id, None)
+        context.membership.events.interrupted_at.pop(record.job_id, None)
 
 
 def _record_commit(context: JobContext, previous: JobRecord, record: JobRecord) -> None:
@@ -143,36 +147,36 @@ def _record_commit(context: JobContext, previous: JobRecord, record: JobRecord) 
     row = record.latest.checkpoint.row
     interrupted_at = events.interrupted_at.get(record.job_id)
     # A commit that was in flight at the fault has an earlier generation than the next run.
-    if interrupted_at is not None and row.generation == context.writer.desired.generation:
+    if interrupted_at is not None and row.generation == record.generation:
         del events.interrupted_at[record.job_id]
         duration = format_seconds(context.environment.get_time() - interrupted_at)
         message = f"committed on {_format_node_count(row.node_count)}, {duration} after the fault"
-        events.record_event("recovered", message, record=record)
+        context.record_event("recovered", message)
     spike = record.loss_spike
     if spike is not None and spike.first_step > previous.step:
-        events.record_event("loss_spike", spike.describe(), record=record, step=spike.first_step)
+        context.record_event("loss_spike", spike.describe(), step=spike.first_step)
 
 
-def _record_skipped_backups(events: EventRecorder, previous: JobRecord, record: JobRecord) -> None:
+def _record_skipped_backups(context: JobContext, previous: JobRecord, record: JobRecord) -> None:
     steps = set(list_missing_steps(record.missing_backups))
     if new_steps := sorted(steps.difference(list_missing_steps(previous.missing_backups))):
         message = f"steps without a backup: {abbreviate_list(list(map(str, new_steps)))}"
-        events.record_event("backup_skipped", message, record=record, step=new_steps[-1])
+        context.record_event("backup_skipped", message, step=new_steps[-1])
 
 
-def _record_recomputation(events: EventRecorder, previous: JobRecord, record: JobRecord) -> None:
+def _record_recomputation(context: JobContext, previous: JobRecord, record: JobRecord) -> None:
     if (current := record.recomputation) is None:
         return
     subject = f"`{current.purpose}` of steps {current.first_step} to {current.last_step}"
     is_new = previous.recomputation is None or previous.recomputation.number != current.number
     if is_new:
-        events.record_event("recomputation_started", subject, record=record)
+        context.record_event("recomputation_started", subject)
     if current.is_active or not (is_new or previous.is_recomputing):
         return
     if current.error is None:
-        events.record_event("recomputation_ended", subject, record=record)
+        context.record_event("recomputation_ended", subject)
     else:
-        events.record_event("recomputation_failed", f"{subject}: {current.error}", record=record)
+        context.record_event("recomputation_failed", f"{subject}: {current.error}")
 
 
 def _describe_state_change(

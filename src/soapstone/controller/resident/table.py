@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Mapping
+from functools import partial
 from itertools import count
 
 from soapstone.controller.environment import (
@@ -21,6 +22,7 @@ from soapstone.controller.replication.retention import (
 from soapstone.controller.resident.admission import count_optional_bytes
 from soapstone.controller.resident.changes import (
     MissingWorkers,
+    list_record_events,
 )
 from soapstone.controller.resident.rotation import JobRotation
 from soapstone.controller.timeouts import Timeouts
@@ -79,6 +81,8 @@ class JobTable:
         """Take over a job from its stored record, or create it."""
         self.unknown_job_ids.discard(record.job_id)
         writer = RecordWriter(self._environment, record, blobs, is_new)
+        if not is_new:
+            self._membership.events.inherit_events(record)
         if record.is_deleted:
             self.deleted[record.job_id] = writer
             return
@@ -98,6 +102,7 @@ class JobTable:
             is_sealed=get_timeline(record.job_id) != self.timeline,
         )
         machine = self._create_machine(context)
+        writer.list_events = partial(list_record_events, machine)
         later = []
         while (
             self.jobs
