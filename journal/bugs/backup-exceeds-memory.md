@@ -6,7 +6,7 @@
 
 **Cause.** No plan counted the writer, and no meter measured it. It assembled each transposed tensor in memory, for all three files: over 1 GB for a layer of a 30B model.
 
-**Fix.** A writer holds one band of 2^21 elements or one chunk, and writes it at its offsets. It uploads parts of 16 MiB instead of 50. A job with a `backup_url` is planned
+**Fix.** A writer holds one band of 2^21 elements or one chunk, and writes it at its offsets. It decodes only the vocabulary of a tokenizer, where loading one of 150,000 tokens took 112 MB. It uploads parts of 16 MiB instead of 50. A job with a `backup_url` is planned
 with one writer on each node, and its peak includes that. A plan also counts the writer on the node that leads another job's pending backup. A leader is chosen among the
 nodes with room first. A follower returns its part when another job's plan needs its memory.
 

@@ -7,7 +7,7 @@ in every export. Backups also kept a tokenizer length below the trained one.
 
 **Cause.** Backups skipped both changes, because nodes must not run a chat template, and because a resume looks for the stored tokenizer's blocks in a backup.
 
-**Fix.** Submission stores the terminator's id. A backup has the export's settings, and `state.json` keeps the stored ones. A node's backup of a job of an earlier release
-still lacks the terminator, and no backup converts such a job's `tokenizer.json`.
+**Fix.** Submission stores the terminator's id. A backup has the export's settings, and `state.json` keeps the stored ones. For a job of an earlier release, a node
+takes the added token that ends most replies of the first 16 samples, since that is what the job trains. Without masks it finds none, and no backup converts such a job's `tokenizer.json`.
 
 **Test.** `tests/models/test_backup_settings.py`.

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soapstone.data.tokenizer import find_special_token_ids
 from soapstone.jobs.backup import Manifest, read_backup, stage_backup
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.attachments import collect_tokenizer
@@ -53,6 +54,28 @@ def test_the_backup_of_a_node_stops_at_the_end_of_a_turn(tmp_path):
     with stage_backup(Manifest(1, "0" * 32, job), tmp_path / "backup", None) as staging:
         assert read_stop_ids(staging) == STOP_IDS
         (staging / "config.json").write_text("{}")
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected"), [([50, 51, 3, 52], STOP_IDS), ([50, 51, 52, 53], 1)]
+)
+def test_the_backup_of_an_earlier_releases_job_stops_at_the_token_that_ends_its_replies(
+    tmp_path, reply, expected
+):
+    resolve_chat_job(tmp_path)
+    np.tile(np.array([2, 40, 3, 2, *reply], "uint16"), 1000).tofile(tmp_path / "tokens.bin")
+    np.tile(np.array([0] * 4 + [1] * 4, "uint8"), 1000).tofile(tmp_path / "tokens.bin.loss")
+    job = resolve_job(tmp_path / "job.toml", ())
+    job = replace(job, model=replace(job.model, end_of_turn_id=None))
+    with stage_backup(Manifest(1, "0" * 32, job), tmp_path / "backup", None) as staging:
+        assert read_stop_ids(staging) == expected
+        (staging / "config.json").write_text("{}")
+
+
+def test_the_special_ids_are_found_without_loading_the_tokenizer(tmp_path, monkeypatch):
+    files = collect_tokenizer(resolve_chat_job(tmp_path))
+    monkeypatch.delattr("tokenizers.Tokenizer")
+    assert find_special_token_ids(files)["eos_token_id"] == STOP_IDS[0]
 
 
 def test_a_resume_finds_the_stored_tokenizer_in_a_backup(tmp_path):

@@ -147,14 +147,46 @@ def build_bytes_files(family: str) -> Files:
     return build_generic_files(tokenizer.to_str(pretty=True), settings, family)
 
 
+class _AddedToken(msgspec.Struct):
+    id: int
+    content: str
+
+
+class _Model(msgspec.Struct):
+    vocab: dict[str, int] | list[tuple[str, float]]
+
+
+class _Pipeline(msgspec.Struct):
+    """The tokens of a `tokenizer.json`. Loading it would take 20 times its size in memory."""
+
+    model: _Model
+    added_tokens: list[_AddedToken] = []
+
+
+def read_added_token_ids(files: Files) -> set[int]:
+    """Return the ids of the added tokens of exported `files`."""
+    pipeline = _decode_pipeline(files)
+    return {token.id for token in pipeline.added_tokens} if pipeline else set()
+
+
+def _decode_pipeline(files: Files) -> _Pipeline | None:
+    try:
+        return msgspec.json.decode(files[PIPELINE_NAME], type=_Pipeline)
+    except (KeyError, ValueError):  # There is no such file, or it cannot run without its class.
+        return None
+
+
 def find_special_token_ids(files: Files) -> dict[str, int | None]:
     """Return the BOS, EOS and padding ids of exported `files` under their config keys, if known."""
-    from tokenizers import Tokenizer
-
-    try:
-        ids = Tokenizer.from_buffer(files[PIPELINE_NAME]).get_vocab()
-    except (KeyError, ValueError):  # There is no such file, or it cannot run without its class.
+    if (pipeline := _decode_pipeline(files)) is None:
         return {}
+    vocabulary = pipeline.model.vocab
+    if isinstance(vocabulary, dict):
+        ids = vocabulary
+    else:
+        ids = {token: index for index, (token, _) in enumerate(vocabulary)}
+    for token in pipeline.added_tokens:
+        ids.setdefault(token.content, token.id)
     settings = json.loads(files.get(SETTINGS_NAME, b"{}"))
     if "added_tokens_decoder" in settings:
         ids |= {token["content"]: int(n) for n, token in settings["added_tokens_decoder"].items()}

@@ -21,6 +21,7 @@ from soapstone.models.inference_settings import (
     extend_config_length,
     extend_tokenizer_length,
     find_end_of_turn_id,
+    find_trained_end_of_turn_id,
 )
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
@@ -93,7 +94,9 @@ def write_small_files(
     end_of_turn_id = None
     if job.data.has_masks or job.data.unmasked_parts:
         end_of_turn_id = job.model.end_of_turn_id
-        if end_of_turn_id is None and not is_node:  # Earlier releases did not store it.
+        if end_of_turn_id is None and is_node:  # Earlier releases did not store it.
+            end_of_turn_id = find_trained_end_of_turn_id(job, files)
+        elif end_of_turn_id is None:
             end_of_turn_id = find_end_of_turn_id(prepare_export(files, job.model.config))
     write_files(files, directory)
     if (text := build_generation_config(job, files, end_of_turn_id)) is not None:

@@ -1,21 +1,29 @@
 """Write the stop token and the context length that a job trained with into its export."""
 
 import json
+from collections import Counter
 from contextlib import suppress
 from datetime import datetime
+from itertools import chain, islice
 from typing import Any
 
-from soapstone.data.tokenizer import ExportedTokenizer, find_special_token_ids
+import numpy as np
+
+from soapstone.data.job_reader import JobReader
+from soapstone.data.schedule import SampleSchedule
+from soapstone.data.tokenizer import ExportedTokenizer, find_special_token_ids, read_added_token_ids
 from soapstone.data.tokenizer_files import SETTINGS_NAME, Files
 from soapstone.models.attachments import find_generation_config
 from soapstone.models.registry import parse_architecture
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
+from soapstone.spec.mode import Mode
 
 _EOS_KEY = "eos_token_id"
 _ID_KEYS = ("bos_token_id", _EOS_KEY, "pad_token_id")
 _LENGTH_KEY = "max_position_embeddings"
 _DEFAULT_LENGTH = 2048
+_MAX_INSPECTED_COUNT = 16
 _TOKENIZER_LENGTH_KEY = "model_max_length"
 
 
@@ -70,6 +78,32 @@ def find_end_of_turn_id(tokenizer: ExportedTokenizer) -> int | None:
     # A template may end the last reply with EOS, which stops generation anyway.
     end_ids = (ids[token] for token in tokens if token)
     return min(end_ids, key=lambda token_id: token_id == loaded.eos_token_id, default=None)
+
+
+def find_trained_end_of_turn_id(job: Job, files: Files) -> int | None:
+    """Return the added token that ends most replies of the job's first samples, if there is one.
+
+    This needs no chat template. A reply is a run of targets, and may have one more token after it.
+    """
+    added_ids = read_added_token_ids(files)
+    counts: Counter[int | None] = Counter()
+    with suppress(SoapstoneError):  # A backup is written even if the data is unavailable.
+        steps = range(job.start_step + 1, job.last_step + 1)[:_MAX_INSPECTED_COUNT]
+        schedule = SampleSchedule(job)
+        sample_ids = islice(
+            chain.from_iterable(map(schedule.get_step, steps)), _MAX_INSPECTED_COUNT
+        )
+        reader = JobReader(job, Mode.TRAINING)
+        for sample_id in sample_ids if added_ids else ():
+            (sample,) = reader.read_samples([sample_id])
+            if (mask := sample.token_mask) is None or mask.all():
+                continue
+            for end in np.flatnonzero(mask[1:] & mask[:-1] & ~np.append(mask[2:], False)) + 1:
+                ids = sample.tokens[end - 1 : end + 1].tolist()
+                token_id = next(filter(added_ids.__contains__, ids), None)
+                if token_id is not None or end < len(mask) - 1:  # A sample may cut a reply short.
+                    counts[token_id] += 1
+    return max(counts, key=counts.__getitem__, default=None)
 
 
 def extend_config_length(config: dict[str, Any], sequence_length: int) -> dict[str, Any]:

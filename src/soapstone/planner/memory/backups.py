@@ -8,6 +8,7 @@ import math
 from soapstone.data.roots import is_url
 from soapstone.graph.graph import Graph
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
+from soapstone.spec.attachments import BLOCK_BYTES, list_block_ids
 from soapstone.spec.job import Job
 
 BAND_ELEMENTS = 1 << 21
@@ -20,6 +21,9 @@ PROCESS_BYTES = 80 << 20
 
 _UPLOAD_BYTES = (64 << 20) + 4 * UPLOAD_PART_BYTES
 """The client of an object store, and its copies of one part."""
+
+_TOKENIZER_COPY_COUNT = 6
+"""The leader has the tokenizer's files as blocks and whole, and decodes its vocabulary."""
 
 _CHUNK_BYTES = 1024
 _FILE_BYTES = 4096
@@ -37,6 +41,7 @@ def estimate_writer_bytes(job: Job, graph: Graph) -> int:
     return (
         PROCESS_BYTES
         + STATE_BYTES_PER_ELEMENT * count_band_elements(graph)
+        + _TOKENIZER_COPY_COUNT * BLOCK_BYTES * len(list_block_ids(job))
         + _CHUNK_BYTES * len(graph.chunks)
         + _FILE_BYTES * sum(len(dataset.files) for dataset in datasets)
     )
