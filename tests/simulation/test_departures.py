@@ -1,6 +1,8 @@
 """A node that gets SIGTERM hands over its work and its copies before it exits."""
 
+from collections import Counter
 from functools import partial
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
@@ -13,8 +15,9 @@ from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.actions import drop_messages, fail_over
 from tests.support.simulation.holders import list_host_sets
 from tests.support.simulation.jobs import finish_job, hold_job, start_job
+from tests.support.simulation.small_disks import SmallDiskWorld
 from tests.support.simulation.stored_steps import get_latest_key
-from tests.support.simulation.training import build_job
+from tests.support.simulation.training import CHUNK_COUNT, build_job
 from tests.support.simulation.world import World, build_node
 
 
@@ -271,6 +274,52 @@ def test_the_last_holders_wait_for_a_host_that_is_rebooting(is_orderly):
     world.restart_node("node2")
     world.run_until(lambda: not any(world.agents[name].is_alive for name in names))
     assert count_staying_copies(world, job_id) == 1
+
+
+def test_the_copies_of_many_jobs_use_all_targets_and_both_holders():
+    world = World(seed=1, node_count=2)
+    for index in range(8):
+        finish_job(world, world.submit_job(build_job(2), str(index)))
+    for index in range(4):
+        world.add_node(build_node(f"target{index}", rack="rack0"))
+    world.queue.run_for(10)
+    pairs = []
+
+    def receive_message(name, receive, session, message):
+        if isinstance(message, messages.CopyChunks):
+            pairs.append((message.source.shards[0].holders[0], name))
+        else:
+            receive(session, message)
+
+    for name, agent in world.agents.items():
+        agent.receive = partial(receive_message, name, agent.receive)
+    for name in ("node0", "node1"):
+        world.agents[name].terminate()
+    world.queue.run_for(2)
+    sources, targets = zip(*pairs, strict=True)
+    assert sorted(Counter(sources).values()) == [4, 4]
+    assert sorted(Counter(targets).values()) == [2, 2, 2, 2]
+
+
+@pytest.mark.parametrize(("job_count", "step_count"), [(1, 6), (6, 1), (80, 1)])
+def test_no_second_copy_takes_the_space_of_a_first_one(job_count, step_count):
+    world = SmallDiskWorld(1, [10**6] * 2)
+    job = build_job(step_count, checkpoint=Checkpoint(keep_steps=tuple(range(1, step_count))))
+    job_ids = [world.submit_job(job, str(index)) for index in range(job_count)]
+    for job_id in job_ids:
+        world.wait_for_status(job_id, "finished", seconds=600)
+    for index in range(3):
+        node = build_node(f"target{index}", rack="rack0")
+        world.add_node(replace(node, disk_bytes=450 * job_count * step_count))
+    world.queue.run_for(20)
+    for name in ("node0", "node1"):
+        world.agents[name].terminate(grace_seconds=60)
+    world.queue.run_for(61)
+    staying = [agent.store.disk for agent in world.agents.values() if agent.is_alive]
+    for job_id, step in product(job_ids, range(1, step_count + 1)):
+        segments = [item for disk in staying for item in disk.segments[job_id].items()]
+        chunks = {n for segment, values in segments if segment.key.step == step for n in values}
+        assert len(chunks) == CHUNK_COUNT
 
 
 @pytest.mark.parametrize("slow_count", [1, 2])

@@ -235,9 +235,13 @@ class Archiver:
             if job_id not in self._restoring_ids and (machine is None or _is_idle(machine)):
                 del self._repair_started_at[job_id]
         deadline = now - self._timeouts.stall_seconds
-        free_count = MAX_CONCURRENT_REPAIRS - sum(
-            started_at > deadline for started_at in self._repair_started_at.values()
+        jobs = self._table.jobs
+        running_count = sum(
+            started_at > deadline
+            for job_id, started_at in self._repair_started_at.items()
+            if not (job_id in jobs and jobs[job_id].replicas.repair.is_only_postponed)
         )
+        free_count = max(0, MAX_CONCURRENT_REPAIRS - running_count)
         mismatched_ids = (
             key for key in self.audit.mismatched_ids if key not in self._restoring_ids
         )
@@ -246,6 +250,11 @@ class Archiver:
             job_ids += self.redundancy.pop_repairable_jobs(free_count - len(job_ids))
         self._restoring_ids |= dict.fromkeys(job_ids)
         self._repair_started_at |= dict.fromkeys(job_ids, now)
+        has_room = len(self._repair_started_at) < MAX_UNFINISHED_REPAIRS
+        is_unread = self._repair_started_at.keys() & self._restoring_ids.keys()
+        self._membership.copy_traffic.has_unread_jobs = bool(is_unread) or (
+            has_room and self.redundancy.has_due_repairs
+        )
 
     def _select_jobs(self, machines: Iterable[JobMachine]) -> list[tuple[JobRecord, ArchiveEntry]]:
         """Return the surplus deleted jobs and `machines` that are idle and unused."""

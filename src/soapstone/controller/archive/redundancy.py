@@ -49,6 +49,11 @@ class RedundancyMonitor:
         """Whether `degraded_ids` reflects the present members."""
         return self._membership_version == self._membership.version and not self._unexamined_ids
 
+    @property
+    def has_due_repairs(self) -> bool:
+        """Whether a job has yet to be examined, or to be taken by `pop_repairable_jobs`."""
+        return bool(self._unexamined_ids or self._unrepaired_ids)
+
     def advance(self, now: float) -> None:
         """Examine a bounded number of the jobs that changes of the members may have affected."""
         if not (self._index.is_complete and self._membership.has_started()):

@@ -28,9 +28,9 @@ from soapstone.controller.nodes.membership import BackupLeader, Member, abbrevia
 from soapstone.controller.records.ancestry import extend_ancestors
 from soapstone.controller.records.digests import CommittedDigests
 from soapstone.controller.replication.placement import COPY_COUNT
-from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Availability, Survey
+from soapstone.controller.replication.transfers import Transfer
 from soapstone.data.roots import is_url
 from soapstone.planner.memory.backups import PROCESS_BYTES, estimate_upload_bytes
 from soapstone.protocol.checkpoint import StateKey

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import Environment
 from soapstone.controller.events.recorder import EventRecorder
 from soapstone.controller.nodes.check_ledger import CheckLedger
+from soapstone.controller.nodes.copy_traffic import CopyTraffic
 from soapstone.controller.nodes.disconnections import DisconnectionLog
 from soapstone.controller.nodes.failed_links import FailedLinks, Link
 from soapstone.controller.nodes.node_identity import unify_hosts
@@ -149,6 +150,7 @@ class Membership:
         self.events = EventRecorder(environment)
         self.speeds = SpeedTracker()
         self.failed_links = FailedLinks()
+        self.copy_traffic = CopyTraffic()
         # The suspects and the nodes of runs that have failed, until a `LinkSurvey` probes them.
         self.network_faults: list[tuple[tuple[str, ...], Collection[str]]] = []
         # By job and by node, how often the node's silence has interrupted the job's current step.

@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
-from functools import partial
 from itertools import chain, combinations, pairwise
 
 from soapstone.controller.nodes.disk_account import OtherRuns
@@ -26,7 +25,7 @@ MARGIN_DISK_FRACTION = 0.02
 MAX_MARGIN_BYTES = 64 * 2**20
 
 # Takes a node and its load, and returns the sort keys that go before and after its rack.
-RankTarget = Callable[[Member, int], tuple[tuple[bool, ...], tuple[int, ...]]]
+RankTarget = Callable[[Member, int], tuple[tuple[bool, ...], tuple[float, ...]]]
 
 
 def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Placement:
@@ -184,14 +183,21 @@ def plan_copies(
     members: Mapping[str, Member],
     candidates: Sequence[Member],
     contended_names: Container[str] = (),
+    get_other_load: Callable[[str], float] = lambda name: 0,
 ) -> dict[str, list[ChunkShard]]:
     """Return, by target node, one more copy of each shard that has too few reliable ones.
 
-    Targets in another rack come first, and among equal ones those outside `contended_names`.
+    Targets in another rack come first, and among equal ones those outside `contended_names`, and
+    then those with the fewest chunks, including their `get_other_load`.
     A drained node gets a copy only if fewer than two staying hosts would have one otherwise.
     """
     loads = count_loads(placement)
-    rank_target = partial(_rank_copy_target, contended_names=contended_names)
+
+    def rank_target(member: Member, load: float) -> tuple[tuple[bool, ...], tuple[float, ...]]:
+        name = member.node.name
+        problems, costs = _rank_copy_target(member, load + get_other_load(name))
+        return problems, (name in contended_names, *costs)
+
     copies = defaultdict(list)
     for shard in placement:
         holders = [members[name] for name in shard.holders]
@@ -324,11 +330,9 @@ def count_loads(placement: Placement) -> Counter[str]:
     return loads
 
 
-def _rank_copy_target(
-    member: Member, load: int, contended_names: Container[str] = ()
-) -> tuple[tuple[bool, ...], tuple[int, ...]]:
+def _rank_copy_target(member: Member, load: float) -> tuple[tuple[bool, ...], tuple[float, ...]]:
     lacks_space = member.heartbeat.free_disk_bytes < count_margin_bytes(member.node)
-    return (member.is_draining, lacks_space), (member.node.name in contended_names, load)
+    return (member.is_draining, lacks_space), (load,)
 
 
 def _choose_target(
@@ -341,7 +345,7 @@ def _choose_target(
     hosts = {node.host for node in holders}
     racks = {node.rack for node in holders}
 
-    def rank_member(member: Member) -> tuple[tuple[bool, ...], bool, tuple[int, ...]]:
+    def rank_member(member: Member) -> tuple[tuple[bool, ...], bool, tuple[float, ...]]:
         problems, costs = rank_target(member, loads[member.node.name])
         return problems, member.node.rack in racks, costs
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container, Mapping, Sequence
 from functools import partial
-from typing import NamedTuple
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from soapstone.controller.replication.placement import (
     COPY_COUNT,
     add_recorded_holders,
     count_hosts,
+    count_loads,
     count_margin_bytes,
     count_spare_bytes,
     is_readable_holder,
@@ -26,101 +27,11 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.controller.replication.retention import REQUIRED_FREE_STEPS
 from soapstone.controller.replication.survey import Survey
-from soapstone.protocol.checkpoint import ChunkShard, StateKey
+from soapstone.controller.replication.transfers import RunningCopies
+from soapstone.protocol.checkpoint import ChunkShard, Placement, StateKey
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
-from soapstone.protocol.ranges import merge_ranges, subtract_ranges
+from soapstone.protocol.messages import CopyFinished, Holding
 from soapstone.protocol.record import StoredCheckpoint
-
-SLOW_RATE_FRACTION = 0.1
-MAX_SLOW_COPY_COUNT = 2
-# A slow copy that keeps less of its rate beside a further one shares a bottleneck with that one.
-MIN_KEPT_RATE_FRACTION = 0.75
-
-
-class Transfer:
-    """A copy or a backup that node `target` is working on."""
-
-    def __init__(self, context: JobContext, target: str, timeout_seconds: float) -> None:
-        self.target = target
-        self._context = context
-        self._timeout_seconds = timeout_seconds
-        self._progress_count = context.membership.members[target].heartbeat.store_progress_count
-        self._progressed_at = self._started_at = context.environment.get_time()
-        self._first_progress_count = self._progress_count
-
-    def measure_rate(self) -> float | None:
-        """Return the bytes a second of the target's store since the start, if it is known."""
-        member = self._context.membership.members[self.target]
-        seconds = member.heartbeat_at - self._started_at
-        byte_count = member.heartbeat.store_progress_count - self._first_progress_count
-        return byte_count / seconds if seconds >= self._context.timeouts.repair_seconds else None
-
-    def is_slow(self) -> bool:
-        """Return whether the target's store has worked far below its profile since the start."""
-        node = self._context.membership.members[self.target].node
-        expected_rate = min(1e6 * node.disk_write_mb_s, 1e9 / 8 * node.network_gbit_s)
-        rate = self.measure_rate()
-        return rate is not None and rate < SLOW_RATE_FRACTION * expected_rate
-
-    def has_stalled(self) -> bool:
-        """Return whether the target's store has made no progress for `timeout_seconds`."""
-        now = self._context.environment.get_time()
-        count = self._context.membership.members[self.target].heartbeat.store_progress_count
-        if count != self._progress_count:
-            self._progress_count = count
-            self._progressed_at = now
-        return now - self._progressed_at > self._timeout_seconds
-
-
-class Copy(NamedTuple):
-    """A transfer, and what its target will hold after it."""
-
-    copy_id: int
-    transfer: Transfer
-    holding: Holding
-    reserved_bytes: int
-
-
-class SlowCopy(NamedTuple):
-    """A copy had the `rate` when it was found slow, and `later` measures it from then on."""
-
-    rate: float
-    later: Transfer
-
-    def has_kept_rate(self) -> bool:
-        """Return whether the copies that have started since then have not slowed this one."""
-        return (self.later.measure_rate() or 0.0) >= MIN_KEPT_RATE_FRACTION * self.rate
-
-
-def start_copy(
-    context: JobContext,
-    survey: Survey,
-    target: str,
-    key: StateKey,
-    shards: Sequence[ChunkShard],
-    reserved_bytes: int = 0,
-    is_reversed: bool = False,
-) -> Copy:
-    """Have node `target` verify the chunks of `shards` that it holds, and copy the others.
-
-    A copy that `is_reversed` begins with the last chunk, and with the last holder.
-    """
-    holder_order = -1 if is_reversed else 1
-    shards = [ChunkShard(shard.chunks, shard.holders[::holder_order]) for shard in shards]
-    message = CopyChunks(
-        job_id=context.job_id,
-        generation=survey.generation,
-        copy_id=next(context.copy_ids),
-        source=survey.build_location(key, shards, target),
-        reserved_bytes=reserved_bytes,
-        checks_replay=key in survey.failed_replays,
-        is_reversed=is_reversed,
-    )
-    context.environment.send([target], message)
-    chunks = merge_ranges(span for shard in shards for span in shard.chunks)
-    transfer = Transfer(context, target, context.timeouts.stall_seconds)
-    return Copy(message.copy_id, transfer, Holding(key, chunks), reserved_bytes)
 
 
 class CopyRepair:
@@ -130,8 +41,8 @@ class CopyRepair:
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     What fits nowhere else takes the reserved space, unless the job is about to need it.
     The space for the step of another, paused job is taken last, unless that adds a rack.
-    While a node is leaving, no round waits for a slow copy, and a further one reads from the other
-    holder in reverse. Even on one link, the two have every chunk no later than one alone would.
+    While a node is leaving, no round waits for a slow copy, and the chunks that only leaving nodes
+    have go first, in all jobs.
     With no copy missing, the newest kept step gets third copies as `pairs` describes.
     `reserve_taken_at` has, by node, the time of the job's last copy into reserved disk space.
     """
@@ -152,8 +63,10 @@ class CopyRepair:
         self._exhausted_targets: set[str] = set()
         self._failed_targets: set[str] = set()
         self._full_until = 0.0
-        self._copies: dict[int, Copy] = {}
-        self._slow_copies: dict[int, SlowCopy] = {}
+        self._running = RunningCopies(context, survey)
+        self._copies = self._running.copies
+        self._endangered_versions: tuple[object, ...] | None = None
+        self._is_postponed = False  # A copy waits for the first copies of other chunks.
         self._checked_versions: tuple[object, ...] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
@@ -170,7 +83,13 @@ class CopyRepair:
         ):
             return False
         versions = self._get_versions()
-        return versions == self._checked_versions and not (self._copies or self._full_targets)
+        is_due = self._is_postponed or self._full_targets or versions != self._checked_versions
+        return not (self._copies or is_due)
+
+    @property
+    def is_only_postponed(self) -> bool:
+        """Whether no copy is running, because the due ones wait for other chunks' first copies."""
+        return self._is_postponed and not self._copies
 
     def is_free_space_known(self, names: Container[str]) -> bool:
         """Return whether the heartbeats of `names` count each copy into reserved space."""
@@ -188,25 +107,28 @@ class CopyRepair:
         """
         self._expire_copies()
         self._expire_full_targets()
-        self._find_slow_copies()
+        self._running.find_slow_copies()
+        self._report_endangered()
         versions = self._get_versions()
-        is_round_running = len(self._copies) > len(self._slow_copies)
+        is_round_running = len(self._copies) > len(self._running.slow_copies)
         if is_round_running or versions == self._checked_versions or not self._survey.is_complete:
             return
-        slow_targets = {copy.transfer.target for copy in self._copies.values()} - busy_nodes
-        busy_nodes = busy_nodes | slow_targets
         if self._context.environment.get_time() < self._retry_at:
             return
-        self._checked_versions = versions
-        self._first_attempt_ids &= self._slow_copies.keys()
+        self._is_postponed = False
+        self._running.begin_round()
+        self._first_attempt_ids &= self._copies.keys()
         checkpoints = self._context.writer.desired.list_checkpoints()
         for stored in checkpoints:
-            if not self._start_copies(stored, busy_nodes) and slow_targets:
-                self._repeat_slow_copies(stored, slow_targets)
+            self._start_copies(stored, busy_nodes)
+            self._repeat_slow_copies(stored, busy_nodes)
             has_new_holders = stored.checkpoint.key in self._copied_keys
             if has_new_holders or self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
                 self._record_placement(stored)
         self._copied_keys.clear()
+        self._checked_versions = self._get_versions()
+        if self._is_postponed:
+            return
         for stored in () if self._copies else checkpoints:
             self._start_rack_copies(stored, busy_nodes | self._full_targets)
         if not self._copies:
@@ -224,10 +146,10 @@ class CopyRepair:
         if message.error is None or message.stored_chunks:
             self._copied_keys.add(copy.holding.key)
         if message.error is None:
-            del self._copies[message.copy_id]
+            self._running.pop_copy(message.copy_id)
             self._survey.add_holding(name, copy.holding)
         elif message.stored_chunks is not None:
-            del self._copies[message.copy_id]
+            self._running.pop_copy(message.copy_id)
             now = self._context.environment.get_time()
             self._contended_targets.add(name)
             if message.copy_id not in self._first_attempt_ids:
@@ -244,52 +166,105 @@ class CopyRepair:
     def forget_node(self, name: str) -> None:
         """Abandon the copies to node `name`, whose session has ended."""
         self._reserve_taken_at.pop(name, None)
-        self._copies = {
-            key: copy for key, copy in self._copies.items() if copy.transfer.target != name
-        }
+        for copy in list(self._copies.values()):
+            if copy.transfer.target == name:
+                self._running.pop_copy(copy.copy_id)
 
     def _get_versions(self) -> tuple[object, ...]:
         """Return values that change whenever a further copy may be due."""
         record = self._context.writer.desired
         kept_steps = [stored.step for stored in list_kept_steps(record)[:2]]
         placement_id = record.latest.placement_id if record.latest and kept_steps else None
-        return self._survey.version, self._context.membership.version, kept_steps, placement_id
+        membership = self._context.membership
+        versions = self._survey.version, membership.version, kept_steps, placement_id
+        slow_count = len(self._running.slow_copies)
+        traffic_version = membership.copy_traffic.version if slow_count else None
+        is_postponed = self._is_postponed and self._awaits_first_copies()
+        return *versions, slow_count, traffic_version, self._is_postponed == is_postponed
 
-    def _start_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> bool:
-        """Return whether a node outside `busy_nodes` is to get a missing copy of `stored`."""
+    def _awaits_first_copies(self) -> bool:
+        membership = self._context.membership
+        return bool(membership.leaving) and membership.copy_traffic.awaits_first_copies
+
+    def _is_endangered(self, shard: ChunkShard) -> bool:
+        return bool(shard.holders) and self._context.membership.leaving.issuperset(shard.holders)
+
+    def _report_endangered(self) -> None:
+        """Tell the other jobs whether only leaving nodes have one of this job's chunks."""
+        context = self._context
+        if (versions := self._get_versions()) == self._endangered_versions:
+            return
+        self._endangered_versions = versions
+        context.membership.copy_traffic.endangered_ids.discard(context.job_id)
+        steps = context.writer.desired.list_checkpoints() if context.membership.leaving else ()
+        placements = (self._survey.get_placement(stored.checkpoint) for stored in steps)
+        if any(map(self._is_endangered, chain.from_iterable(placements))):
+            context.membership.copy_traffic.endangered_ids.add(context.job_id)
+
+    def _select_due_shards(self, stored: StoredCheckpoint) -> Placement:
+        """Return the shards of `stored` that are neither postponed nor in slow copies."""
+        leaving = self._context.membership.leaving
+        shards = []
+        for shard in self._survey.get_placement(stored.checkpoint):
+            is_second = not (leaving.isdisjoint(shard.holders) or self._is_endangered(shard))
+            if is_second and self._awaits_first_copies():
+                self._is_postponed = True
+            elif not self._running.list_slow_ids(stored.checkpoint.key, shard.chunks):
+                shards.append(shard)
+        return tuple(shards)
+
+    def _start_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> None:
         members = self._context.membership.list_writable()
         writable = [member for member in members if member.node.name not in busy_nodes]
         preferred = [member for member in writable if member.node.name not in self._failed_targets]
-        if self._copy_to_targets(stored, preferred):
-            return True
-        if is_started := bool(self._failed_targets) and self._copy_to_targets(stored, writable):
+        placement = self._select_due_shards(stored)
+        if self._copy_to_targets(stored, placement, preferred) or not self._failed_targets:
+            return
+        if self._copy_to_targets(stored, placement, writable):
             self._failed_targets = set()
-        return is_started
 
-    def _repeat_slow_copies(self, stored: StoredCheckpoint, targets: Container[str]) -> None:
-        """Have the `targets` of slow copies from leaving nodes also read from another holder."""
-        membership = self._context.membership
-        shards = tuple(
-            shard
-            for shard in self._survey.get_placement(stored.checkpoint)
-            if len(shard.holders) > 1 and not membership.leaving.isdisjoint(shard.holders)
-            if len(self._list_slow_copies(Holding(stored.checkpoint.key, shard.chunks))) == 1
-        )
-        candidates = [item for item in membership.list_writable() if item.node.name in targets]
-        copies = plan_copies(shards, membership.members, candidates)
-        self._send_copies(stored, copies, self._count_reserved_bytes)
-
-    def _copy_to_targets(self, stored: StoredCheckpoint, targets: Sequence[Member]) -> bool:
-        """Return whether any of `targets` is to get a missing copy of `stored`."""
-        members = self._context.membership.members
-        placement = self._survey.get_placement(stored.checkpoint)
-        candidates = [m for m in targets if m.node.name not in self._full_targets]
-        copies = plan_copies(placement, members, candidates, self._contended_targets)
-        if copies:
+    def _repeat_slow_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> None:
+        """Copy the chunks of slow copies to idle nodes, or else from idle holders."""
+        membership, running = self._context.membership, self._running
+        received_bytes = membership.copy_traffic.received_bytes
+        excluded = busy_nodes | self._full_targets
+        for shard in self._survey.get_placement(stored.checkpoint) if running.slow_copies else ():
+            if not (slow_ids := running.list_slow_ids(stored.checkpoint.key, shard.chunks)):
+                continue
+            if self._awaits_first_copies() and not self._is_endangered(shard):
+                self._is_postponed = True
+                continue
+            targets = [m for m in membership.list_writable() if m.node.name not in excluded]
+            idle = [member for member in targets if not received_bytes[member.node.name]]
+            copies = self._plan_copies(stored, (shard,), idle)
+            if not copies and len(slow_ids) == 1 and running.has_idle_source(shard):
+                copies = self._plan_copies(stored, (shard,), targets)
             self._send_copies(stored, copies, self._count_reserved_bytes)
-        elif self._full_targets and not self._is_job_running():
+
+    def _plan_copies(
+        self, stored: StoredCheckpoint, placement: Placement, candidates: Sequence[Member]
+    ) -> dict[str, list[ChunkShard]]:
+        """Rank the targets by their part of `stored`, and by what all jobs are copying to them."""
+        loads = count_loads(self._survey.get_placement(stored.checkpoint))
+        loads.subtract(count_loads(placement))
+
+        def get_other_load(name: str) -> float:
+            return loads[name] + self._running.count_incoming_chunks(name, stored.checkpoint)
+
+        members = self._context.membership.members
+        return plan_copies(placement, members, candidates, self._contended_targets, get_other_load)
+
+    def _copy_to_targets(
+        self, stored: StoredCheckpoint, placement: Placement, targets: Sequence[Member]
+    ) -> bool:
+        """Return whether any of `targets` is to get a missing copy of a shard of `placement`."""
+        candidates = [m for m in targets if m.node.name not in self._full_targets]
+        if copies := self._plan_copies(stored, placement, candidates):
+            self._send_copies(stored, copies, self._count_reserved_bytes)
+        elif self._full_targets:
+            is_urgent = self._is_endangered if self._is_job_running() else self._lacks_copy
             candidates = [m for m in targets if m.node.name not in self._exhausted_targets]
-            copies = plan_copies(tuple(filter(self._lacks_copy, placement)), members, candidates)
+            copies = self._plan_copies(stored, tuple(filter(is_urgent, placement)), candidates)
             self._send_copies(stored, copies, lambda target: 0)
             self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
         return bool(copies)
@@ -376,19 +351,14 @@ class CopyRepair:
         copies: Mapping[str, Sequence[ChunkShard]],
         count_reserved_bytes: Callable[[Member], int],
     ) -> None:
-        if not self._survey.fence(copies):
-            return
-        context = self._context
-        key = stored.checkpoint.key
-        for target, shards in copies.items():
-            member = context.membership.members[target]
-            reserved_bytes = max(count_reserved_bytes(member), count_margin_bytes(member.node))
-            byte_count = max(reserved_bytes, self._count_paused_bytes(member))
-            chunks = merge_ranges(span for shard in shards for span in shard.chunks)
-            is_reversed = len(self._list_slow_copies(Holding(key, chunks))) % 2 == 1
-            copy = start_copy(context, self._survey, target, key, shards, byte_count, is_reversed)
-            self._copies[copy.copy_id] = copy
-            if byte_count > reserved_bytes:
+        members = {name: self._context.membership.members[name] for name in copies}
+        own_bytes = {
+            name: max(count_reserved_bytes(member), count_margin_bytes(member.node))
+            for name, member in members.items()
+        }
+        reserved = {n: max(own_bytes[n], self._count_paused_bytes(m)) for n, m in members.items()}
+        for copy in self._running.start_copies(stored.checkpoint, copies, reserved):
+            if copy.reserved_bytes > own_bytes[copy.transfer.target]:
                 self._first_attempt_ids.add(copy.copy_id)
 
     def _count_paused_bytes(self, target: Member) -> int:
@@ -401,28 +371,6 @@ class CopyRepair:
             if copy.transfer.has_stalled():
                 self._abandon_copy(copy_id)
 
-    def _find_slow_copies(self) -> None:
-        """Stop waiting for slow copies, unless a further one would only share their rate."""
-        context = self._context
-        self._slow_copies = {k: item for k, item in self._slow_copies.items() if k in self._copies}
-        for copy_id, copy in self._copies.items() if context.membership.leaving else ():
-            if copy_id in self._slow_copies or not copy.transfer.is_slow():
-                continue
-            others = self._list_slow_copies(copy.holding)
-            if len(others) < MAX_SLOW_COPY_COUNT and all(item.has_kept_rate() for item in others):
-                later = Transfer(context, copy.transfer.target, context.timeouts.stall_seconds)
-                self._slow_copies[copy_id] = SlowCopy(copy.transfer.measure_rate() or 0.0, later)
-                self._checked_versions = None
-
-    def _list_slow_copies(self, holding: Holding) -> list[SlowCopy]:
-        """Return the slow copies of any of the chunks of `holding`."""
-        return [
-            item
-            for copy_id, item in self._slow_copies.items()
-            if (other := self._copies[copy_id].holding).key == holding.key
-            if subtract_ranges(holding.chunks, other.chunks) != holding.chunks
-        ]
-
     def _expire_full_targets(self) -> None:
         """Offer copies to the full targets again, once their timeout has passed.
 
@@ -434,7 +382,7 @@ class CopyRepair:
             self._exhausted_targets = set()
 
     def _abandon_copy(self, copy_id: int) -> None:
-        target = self._copies.pop(copy_id).transfer.target
+        target = self._running.pop_copy(copy_id).transfer.target
         self._failed_targets.add(target)
         self._context.membership.network_faults.append(((target,), self._survey.fenced.copy()))
         self._checked_versions = None

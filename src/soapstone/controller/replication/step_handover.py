@@ -8,8 +8,8 @@ from enum import Enum, auto
 
 from soapstone.controller.job_context import JobContext
 from soapstone.controller.replication.placement import plan_copies
-from soapstone.controller.replication.repair import Copy, start_copy
 from soapstone.controller.replication.survey import Survey
+from soapstone.controller.replication.transfers import Copy, start_copy
 from soapstone.protocol.checkpoint import ChunkShard, Placement, StateKey
 from soapstone.protocol.messages import CopyFinished
 from soapstone.protocol.ranges import subtract_ranges

@@ -23,8 +23,8 @@ from soapstone.controller.replication.placement import (
     count_racks,
     split_placement,
 )
-from soapstone.controller.replication.repair import Copy, start_copy
 from soapstone.controller.replication.survey import Survey
+from soapstone.controller.replication.transfers import Copy, start_copy
 from soapstone.protocol.checkpoint import CheckpointMetadata, ChunkShard, Placement, StateKey
 from soapstone.protocol.messages import ChunksDiscarded, CopyFinished, DiscardChunks, Holding
 from soapstone.protocol.ranges import ChunkRanges, merge_ranges, subtract_ranges
@@ -183,16 +183,16 @@ class Trimming:
         """Return whether chunks are being moved, or one of the nodes `names` is deleting some."""
         return self._is_moving or not self.discarding_nodes.isdisjoint(names)
 
-    def list_movable_checkpoints(self, has_workers: bool) -> list[CheckpointMetadata]:
+    def list_movable_checkpoints(self, omits_latest: bool) -> list[CheckpointMetadata]:
         """Return the states for `start_offload`, oldest first.
 
-        If the job `has_workers`, or is about to, they extend and soon replace its latest step.
+        The caller `omits_latest` if workers extend that step, or are about to replace it.
         """
         record = self._context.writer.desired
         is_due = self._context.environment.get_time() >= self._offload_due_at
         if record.is_recomputing or self._survey.discards or not is_due:
             return []
-        steps = range(self._min_step, record.step + (not has_workers))
+        steps = range(self._min_step, record.step + (not omits_latest))
         return [s.checkpoint for s in reversed(record.list_checkpoints()) if s.step in steps]
 
     def start_offload(self, trims: dict[StateKey, Trim], reserved_bytes: Mapping[str, int]) -> None:

@@ -131,6 +131,7 @@ class JobTable:
     def pop_machine(self, job_id: str) -> JobMachine:
         """Remove the machine of `job_id`, and return it."""
         machine = self.jobs.pop(job_id)
+        self._membership.copy_traffic.forget_job(job_id)
         del self.jobs_by_owner[machine.record.owner][job_id]
         return machine
 
