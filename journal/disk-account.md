@@ -20,6 +20,7 @@ holder has room for two steps and their log, less the step that the first replac
 | Moves | Only if they end the shortage, or just before a release | Moving whatever fits, which fills the disks that leaving out the short one needs |
 | Nothing helps | The run tries anyway, unless another run uses the disk or two steps exceed its capacity | Always waiting. The estimate is high for packed gradients and compressing file systems. |
 | Rotation on short disks | A new kept step replaces the oldest one whose release leaves room | Always the oldest: after a shrink it frees a sixth of what the new one takes, so each costs a restart and a move |
+| When disks count as short for keeping | Only if no other disk can take the short ones' part of the step | If any holder is short. Moves then kept a job on a full disk, whose rotation deleted two kept steps beside three empty disks (`one_full_disk_deletes_kept_steps`). |
 | A disk's identity | Host and device number | The host alone, which charges two nodes' steps to each of their two disks |
 
 The controller does not know the sizes of single chunks, and gives each the mean of its owner's. If a disk fills although the account saw room, the job asks for a quarter more.

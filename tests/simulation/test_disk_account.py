@@ -8,6 +8,7 @@ from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint, Resources
 from tests.support.simulation.jobs import hold_job, start_job
 from tests.support.simulation.limited_disk import LimitedDisk
+from tests.support.simulation.small_disks import SmallDiskWorld
 from tests.support.simulation.stored_steps import STATE_BYTES
 from tests.support.simulation.training import build_job
 from tests.support.simulation.world import World, build_node
@@ -80,6 +81,20 @@ def test_the_kept_steps_of_a_shrunk_job_leave_room_for_its_next_step():
 
     world.run_until(has_trained, interval_seconds=0.02)
     assert len(world.checker.records[job_id].pins) == 16  # Moves have sufficed.
+
+
+@pytest.mark.parametrize("min_nodes", [None, 4])
+@pytest.mark.parametrize("free_bytes", [0, 1500])
+def test_one_short_disk_of_four_costs_no_kept_step(equal_shares, free_bytes, min_nodes):
+    world = SmallDiskWorld(1, [10**6] * 4)
+    resources = Resources(min_nodes=min_nodes)
+    job_id = start_job(world, 21, 60, checkpoint=Checkpoint(keep_every=5), resources=resources)
+    hold_job(world, job_id)
+    world.fill_disk("node0", free_bytes)
+    world.queue.run_for(2)
+    world.run_command(job_commands.resume_job, job_id)
+    world.wait_for_status(job_id, "finished", seconds=200)
+    assert (world.list_pinned_steps(job_id), world.failed_write_count) == ([*range(5, 60, 5)], 0)
 
 
 @pytest.mark.parametrize("job_count", [3, 6])

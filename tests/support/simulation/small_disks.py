@@ -14,6 +14,7 @@ from tests.support.simulation.training import CHUNK_COUNT
 from tests.support.simulation.world import TIMEOUTS, World, build_node
 
 SAMPLE_SECONDS = 0.5
+DELETION_SECONDS = 0.5
 # The controller cannot know what has happened to a disk this recently.
 REPORT_SECONDS = 5.0
 
@@ -24,6 +25,7 @@ class FillingDisk(LimitedDisk):
     def __init__(self, world, agent):
         super().__init__(agent, None, agent.node.disk_bytes)
         self._world = world
+        self._agent = agent
         self._name = agent.name
         self._required = (0, 0.0)
         self._writing_bytes = 0
@@ -47,10 +49,14 @@ class FillingDisk(LimitedDisk):
             self.is_full = self.count_free_bytes() < (1 if is_due else required_bytes)
         super()._send_message(message)
 
-    def _write_segment(self, job_id, generation, key, values, on_result):
+    def _write_segment(self, job_id, generation, key, values, on_result, may_wait=True):
         new_chunks = values.keys() - self._disk.list_valid_chunks(job_id, key)
         byte_count = int(len(new_chunks) * self.get_chunk_bytes(job_id))
         if byte_count and byte_count > self.count_free_bytes() - self._writing_bytes:
+            if may_wait:  # Like `DeletionBarrier`, for the deletion of the step before the last.
+                arguments = job_id, generation, key, values, on_result, False
+                self._agent.schedule(DELETION_SECONDS, self._write_segment, *arguments)
+                return
             required_bytes = min(byte_count, self.capacity_bytes // 2)
             self._required = required_bytes, self._world.queue.now + REQUIRED_SPACE_SECONDS
             self.is_full = True

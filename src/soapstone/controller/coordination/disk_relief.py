@@ -160,8 +160,9 @@ class DiskRelief:
             is_loading = machine.run is not None and not machine.run.is_running
             if is_loading or machine.adoption or (sizes := machine.space.sizes) is None:
                 continue
-            has_workers = machine.run is not None or machine is waiting
-            for checkpoint in replicas.trimming.list_movable_checkpoints(has_workers):
+            is_kept = any(pin.stored == machine.record.latest for pin in machine.record.pins)
+            is_replaced = machine.run is not None or (machine is waiting and not is_kept)
+            for checkpoint in replicas.trimming.list_movable_checkpoints(is_replaced):
                 trim = planner.plan_moves(replicas.survey.get_placement(checkpoint), sizes)
                 if trim.surplus:
                     moves.setdefault(machine, {})[checkpoint.key] = trim

@@ -22,6 +22,7 @@ from soapstone.controller.nodes.disk_account import (
 )
 from soapstone.controller.nodes.membership import Member, is_space_error
 from soapstone.controller.replication.chunk_sizes import ChunkSizes
+from soapstone.controller.replication.offload import OffloadPlanner
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.retention import MAX_SHARE_RATIO, REQUIRED_FREE_STEPS
@@ -125,17 +126,35 @@ class DiskSpace:
         self._growth_bytes = Counter()
 
     def can_keep_step(self, run: Run) -> bool:
-        """Return whether `run` can keep one more step, and leave room for every job's next one."""
+        """Return whether `run` can keep one more step, and leave room for every job's next one.
+
+        A short disk does not prevent that if other disks can take its part of the step.
+        """
         disks, job_id = self._disks, self._context.job_id
         step_count = REQUIRED_FREE_STEPS + self._count_unreported_steps(run)
-        return all(
-            disks.count_spare_bytes(disk, job_id)
-            >= step_count * size
-            + (MAX_SHARE_RATIO - 1) * disks.count_reserved_bytes(disk, job_id)
-            + disks.count_awaited_bytes(disk)
-            + disks.count_paused_bytes(disk, job_id)
-            for disk, size in disks.sum_by_disk(run.step_bytes).items()
+        step_bytes = disks.sum_by_disk(run.step_bytes)
+
+        def count_surplus_bytes(disk: str) -> int:
+            other_bytes = int((MAX_SHARE_RATIO - 1) * disks.count_reserved_bytes(disk, job_id))
+            other_bytes += disks.count_awaited_bytes(disk) + disks.count_paused_bytes(disk, job_id)
+            return (
+                disks.count_spare_bytes(disk, job_id) - step_count * step_bytes[disk] - other_bytes
+            )
+
+        short_bytes = Counter(
+            {d: size for d, size in step_bytes.items() if count_surplus_bytes(d) < 0}
         )
+        if not short_bytes or self.sizes is None:
+            return not short_bytes
+        membership = self._context.membership
+        targets = [member for member in membership.list_writable() if member.is_reliable_holder]
+        names = {member.disk_name for member in targets}
+        spare_bytes = Counter({disk: count_surplus_bytes(disk) // step_count for disk in names})
+        planner = OffloadPlanner(membership.members, targets, short_bytes, spare_bytes)
+        planner.plan_moves(run.placement, self.sizes)
+        return all(
+            size <= len(run.placement) for size in planner.missing_bytes.values()
+        )  # Rounding.
 
     def can_replace_step(self, run: Run, kept: StoredCheckpoint) -> bool:
         """Return whether `run` has room to keep its newest step in place of `kept`."""
