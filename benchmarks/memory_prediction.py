@@ -16,7 +16,7 @@ from random import Random
 
 import psutil
 
-from soapstone.node.processes import REPLAYER_PROCESS_NAME
+from benchmarks.node_memory import measure_processes
 from tests.support.commands import BackgroundCommand, read_json, write_job_file
 from tests.support.jobs import FAMILY_CONFIGS
 
@@ -81,16 +81,6 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
     )
 
 
-def measure_node_bytes(process_id: int) -> int:
-    """Return the proportional set sizes of an agent and its zygote, plus its worker's RSS."""
-    agent = psutil.Process(process_id)
-    base = [agent, *agent.children()]
-    workers = [worker for zygote in base[1:] for worker in zygote.children()]
-    base += [process for process in workers if process.name() == REPLAYER_PROCESS_NAME]
-    workers = [process for process in workers if process not in base]
-    return sum(p.memory_full_info().pss for p in base) + sum(p.memory_info().rss for p in workers)
-
-
 def run_case(seed: int, directory: Path, family: str | None) -> dict:
     """Train case number `seed`, and return its settings with the memory figures."""
     case = draw_case(seed) | ({"family": family} if family else {})
@@ -107,7 +97,8 @@ def run_case(seed: int, directory: Path, family: str | None) -> dict:
                 planned_bytes = read_json(output / "plan.json")["predicted"]["peak_memory_bytes"]
                 predicted_bytes = max(predicted_bytes, planned_bytes)
                 nodes = read_json(output / "cluster.json")["nodes"]
-                sampled_bytes = max(sampled_bytes, *(measure_node_bytes(n["pid"]) for n in nodes))
+                sizes = (measure_processes(psutil.Process(node["pid"])) for node in nodes)
+                sampled_bytes = max(sampled_bytes, *(size.total() for size in sizes))
             time.sleep(0.1)
         command.wait_for_exit()
     reported_bytes = read_json(output / "summary.json")["peak_memory_bytes"]

@@ -10,7 +10,6 @@ node's processes, which is read from outside and counts each page once.
 import argparse
 import json
 import os
-import re
 import secrets
 import signal
 import socket
@@ -26,6 +25,7 @@ import numpy as np
 import psutil
 
 from benchmarks.memory_prediction import draw_config
+from benchmarks.node_memory import measure_processes
 from soapstone.client import Client
 from soapstone.spec.errors import SoapstoneError
 from tests.support.commands import BackgroundCommand, run_command, wait_until, write_job_file
@@ -59,6 +59,7 @@ def draw_case(seed: int) -> dict:
         "has_backups": random.random() < 0.4,
         "has_recovery": random.random() < 0.5,
         "has_earlier_job": random.random() < 0.5,
+        "is_deep": family in ("llama", "qwen2") and random.random() < 0.4,
     }
 
 
@@ -68,6 +69,9 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
     if count := case["experts"]:
         config |= {EXPERT_KEYS[case["family"]]: count, "num_hidden_layers": 2}
         config["intermediate_size"] = 8192 // count
+    if case["is_deep"]:  # Its program is larger than its weights.
+        config |= {"num_hidden_layers": 400, "hidden_size": 64, "intermediate_size": 64}
+        config |= {"num_attention_heads": 2, "num_key_value_heads": 2}
     length = case["document_tokens"]
     checkpoint = {"snapshot_every": case["snapshot_every"]}
     if case["has_backups"]:
@@ -98,26 +102,6 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
         tokens[:4096:300] = tokens[4096::length] = EOS_TOKEN_ID
     tokens.tofile(directory / "tokens.bin")
     return path
-
-
-def measure_processes(agent: psutil.Process) -> Counter[str]:
-    """Return the proportional anonymous bytes of the node of `agent`, by kind of process."""
-    sizes: Counter[str] = Counter()
-    for process in (agent, *agent.children(recursive=True)):
-        with suppress(OSError, psutil.Error):
-            text = Path(f"/proc/{process.pid}/smaps_rollup").read_text()
-            kind = "agent" if process is agent else classify_process(process, agent)
-            sizes[kind] += 1024 * sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", text)))
-    return sizes
-
-
-def classify_process(process: psutil.Process, agent: psutil.Process) -> str:
-    """Return the name of a descendant of `agent` that has one, or else its role."""
-    if process.name() != agent.name():
-        return process.name()
-    if (arguments := process.cmdline()) and arguments != agent.cmdline():
-        return arguments[-1].rpartition(".")[2]
-    return "zygote" if process.ppid() == agent.pid else "worker"
 
 
 class SweepCluster:

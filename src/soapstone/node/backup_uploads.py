@@ -1,5 +1,6 @@
 """Uploads a staged backup to its URL. Only a backup's child process calls this."""
 
+import gc
 import posixpath
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -28,6 +29,7 @@ def upload_directory(directory: Path, url: str, on_progress: ProgressCallback) -
     paths = [path for path in directory.rglob("*") if path.is_file()]
     for path in sorted(paths, key=lambda path: (path.name == MANIFEST_NAME, path)):
         _upload_file(path, f"{url}/{path.relative_to(directory)}", on_progress)
+        gc.collect()  # Each file has a client of its own, whose reference cycles hold its buffers.
 
 
 @retry_transient_errors
