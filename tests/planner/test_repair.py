@@ -5,6 +5,7 @@ from soapstone.planner import planning
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.replan import repair
 from soapstone.planner.search import finalists
+from soapstone.spec.job import PlanConstraints
 from tests.support.planning import (
     build_two_groups,
     describe_cluster,
@@ -60,8 +61,11 @@ def test_a_group_that_loses_its_only_replica_gets_one_from_another_group(monkeyp
     cluster = describe_cluster(8)
     previous = build_two_groups(job, cluster, 1)
     monkeypatch.setattr(repair, "_RESHAPE_PENALTY", 10)
-    plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
-    assert [len(stage.replicas) for stage in plan.strategy.stages] in ([7], [1, 6])
+    survivors = cluster.select_nodes(cluster.nodes[1:])
+    plan = plan_job(job, survivors, previous=previous)
+    assert plan.predicted.step_seconds < 1.2 * previous.predicted.step_seconds
+    plan = plan_job(replace(job, plan=PlanConstraints(stages=2)), survivors, previous=previous)
+    assert [len(stage.replicas) for stage in plan.strategy.stages] == [1, 6]
     assert plan.predicted.step_seconds < 1.2 * previous.predicted.step_seconds
 
 

@@ -80,8 +80,16 @@ def test_recomputation_without_deferral_is_a_neighbor_if_memory_is_scarce():
 def test_a_fast_rank_gets_more_shards_of_a_single_sample():
     job = describe_job(2048, 2, sequence_length=512, batch_size=1)
     cluster = describe_cluster(3, gflops_per_core=[120.0, 60.0, 60.0])
-    plan = plan_job(job, cluster, search_seconds=1)
-    assert plan.predicted.step_seconds < 0.85 * get_step_seconds(job, cluster, "tensor")
+    tensor_seconds = get_step_seconds(job, cluster, "tensor")
+    assert get_step_seconds(job, cluster, seconds=1) < 0.85 * tensor_seconds
+    # A sliced pipeline is faster here, so the unequal shards are simulated by themselves.
+    explorer = Explorer(Problem(job, cluster), "search")
+    explorer.explore(0)
+    search = _Search(explorer)
+    search._simulate_unequal_shards(explorer.list_ranked()[0])
+    (stage,) = search.best.assembly.strategy.stages
+    assert sorted(stage.replicas[0][rank] for rank in stage.splits[-1].ranks) == [0, 0, 1, 2]
+    assert search.best.simulation.step_seconds < 0.85 * tensor_seconds
 
 
 def test_the_same_seed_gives_the_same_plan():

@@ -19,8 +19,8 @@ from tests.support.generations import TIMEOUT_SECONDS, Generations, build_pipeli
 from tests.support.jobs import SPARSE_FAMILIES
 from tests.support.random_cases import draw_case
 
-CASE_COUNT = 12
-GROUP_COUNT = 3
+CASE_COUNT = 24
+GROUP_COUNT = 4
 LOSS_COUNT = 4
 
 

@@ -13,7 +13,7 @@ from tests.support.simulation.jobs import finish_job, start_job
 from tests.support.simulation.schedules import ChurnSchedule
 from tests.support.simulation.world import World
 
-SCHEDULE_COUNT = 60
+SCHEDULE_COUNT = 80
 
 
 @pytest.fixture

@@ -273,5 +273,7 @@ def test_verifications_under_random_faults_break_no_promise(snapshot_interval):
         schedule = VerifyingSchedule(seed, snapshot_interval)
         schedule.run()
         records = schedule.world.checker.records.values()
-        verified_count += any(r.recomputation and r.recomputation.error is None for r in records)
+        errors = {record.recomputation.error for record in records if record.recomputation}
+        assert errors <= {None, "paused by a user", "cancelled by a user"}, seed
+        verified_count += None in errors
     assert verified_count >= 20

@@ -2,9 +2,12 @@
 
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import build_dimension, build_head_dimension
 from soapstone.graph.encoding import FLOAT32, Encoding
+from soapstone.graph.grid import GradientGrid
 from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
@@ -113,8 +116,11 @@ def run_loss(
     source = Tensor("source", build_dimension("hidden", HIDDEN_SIZE, 64))
     vocabulary = build_dimension("vocabulary", len(inputs[1]), 64)
     weight = Parameter("weight", vocabulary, source.features, 0.0, 1.0)
+    weight = replace(weight, is_quantized=precision == Precision.INT8)
     operator = LinearCrossEntropy("a", source, weight, token_block=TOKEN_BLOCK, precision=precision)
     context = PassContext(build_batch(LOSS_LENGTHS, TOKEN_BLOCK, vocabulary.size), 0, mode, limit)
+    multipliers = np.full(vocabulary.size, 2.0**12, np.float32)
+    context.grid = GradientGrid({weight: multipliers}, {weight: 1}, 1000)
     values = dict(zip((source, weight), inputs, strict=True))
     arrays = run_shards(operator, context, values, token_cuts, degree)
     return context, arrays.get(source.gradient), arrays[weight]

@@ -354,7 +354,7 @@ def test_backfill_at_the_node_quota_causes_no_excess_for_a_reserved_large_model(
 
 @pytest.mark.parametrize("node_count", [3, 4])
 @pytest.mark.parametrize("excess", [0, 500])
-def test_a_priority_ends_a_quantum_on_the_large_node_only_if_it_starts(node_count, excess):
+def test_a_priority_takes_the_large_node_whatever_another_users_excess(node_count, excess):
     model = build_model(node_count, usages={"a": Usage(1e4, 1e4), "b": Usage(1e4, 1e4, excess)})
     for user, priority in [("a", 0), ("b", 0), ("a", 5)]:
         add_large_model(model, user, priority=priority)

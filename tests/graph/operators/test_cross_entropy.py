@@ -33,8 +33,7 @@ def test_results_match_float64(vocabulary_size, magnitude, tolerance):
     assert get_relative_error(accumulator / 2**FIXED_POINT_BITS, weight.grad.numpy()) < tolerance
 
 
-# An int8 head has a quantized weight, which `run_loss` lacks. tests/runtime/test_int8.py cuts it.
-@pytest.mark.parametrize("precision", [Precision.FLOAT32, Precision.BFLOAT16])
+@pytest.mark.parametrize("precision", Precision)
 @pytest.mark.parametrize(
     ("token_cuts", "degree", "thread_count"),
     [((), 2, 1), ((16, 71), 1, 3), ((40,), 3, 2), ((), 7, 4), (range(16, 104, 16), 16, 1)],
@@ -43,6 +42,7 @@ def test_bits_do_not_depend_on_cuts_or_threads(token_cuts, degree, thread_count,
     expected_context, *expected = run_loss(generate_loss_inputs(), precision=precision)
     with use_threads(thread_count):
         context, *arrays = run_loss(generate_loss_inputs(), token_cuts, degree, precision=precision)
+    assert all(array.any() for array in expected)
     assert context.totals == expected_context.totals
     assert hash_arrays(arrays) == hash_arrays(expected)
 

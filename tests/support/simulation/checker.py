@@ -138,8 +138,7 @@ class Checker:
                 )
 
     def check_job_deletion(self, job_id):
-        records = filter(None, (item.records.get(job_id) for item in self.log.released.values()))
-        require(any(item.is_deleted for item in records), f"P1: a store deleted the job {job_id}")
+        require(self.records[job_id].is_deleted, f"P1: a store deleted the job {job_id}")
 
     def check_foreign_job(self, job_id, store_record):
         """Require that a job that a store removes as foreign has no confirmed step."""

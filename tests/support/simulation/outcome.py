@@ -111,7 +111,14 @@ def _check_job(world, job_id, may_lose_chunks):
         wait_until(lambda: not any(disk.segments[job_id] for disk in disks), "keeps its files")
         return
     if get_timeline(job_id) != wait_for_service(world).timeline:
-        return  # Its record may list steps that were released after the snapshot.
+        # Its record may list steps that were released after the snapshot, but not its last one.
+        record = checker.records[job_id]
+        if record.state == "finished" and not checker.is_miscomputed(record):
+            checker.check_history(job_id)
+            if not may_lose_chunks:
+                key = record.latest.checkpoint.key
+                wait_until(lambda: checker.count_copies(job_id, key) >= 2, "lacks two copies")
+        return
     allowed = range(1, 2) if may_lose_chunks else range(2)
     wait_until(lambda: not set(list_copy_counts()).intersection(allowed), "lacks two copies")
     machine = load_job(world, job_id)
