@@ -1,7 +1,7 @@
 """Runs a lab's load all at once, adds a failover and the loss of a rack, and checks the result.
 
 Run it as `python -m benchmarks.lab_load`. It exits with 1 if a requirement is missed. With
-`--remote-racks`, other machines run `benchmarks.lab_load.rack`. journal/lab-load.md has results.
+`--remote`, other machines run its modules `rack` and `users`. journal/lab-load.md has results.
 """
 
 import argparse
@@ -21,10 +21,9 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from benchmarks.lab_load import rack
+from benchmarks.lab_load import rack, users
 from benchmarks.lab_load.controllers import Controllers
 from benchmarks.lab_load.layout import TIMEOUT_SECONDS, USERS, WEIGHTED_USERS, Layout
-from benchmarks.lab_load.users import Users, get_slowest_percent
 from benchmarks.machine_group import Coordinator
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.job import Job, Resources
@@ -50,20 +49,21 @@ class Lab:
         self.misses: list[str] = []
         self.outage = (0.0, 0.0)
         layout.write_data()
-        for index in range(0 if options.remote_racks else layout.rack_count):
-            command = [sys.executable, "-m", rack.__name__, options.host, options.port, index]
-            stack.callback(subprocess.Popen(list(map(str, command))).wait)
-        self.racks = Coordinator(options.port, layout.rack_count, TIMEOUT_SECONDS)
-        stack.callback(self.racks.close)
-        self.racks.pass_barrier(msgspec.to_builtins(layout))
+        members = [(users,), *((rack, str(index)) for index in range(layout.rack_count))]
+        for module, *arguments in () if options.remote else members:
+            command = [sys.executable, "-m", module.__name__, options.host, str(options.port)]
+            stack.callback(subprocess.Popen(command + arguments).wait)
+        self.members = Coordinator(options.port, len(members), TIMEOUT_SECONDS)
+        stack.callback(self.members.close)
+        self.members.pass_barrier(msgspec.to_builtins(layout))
         self.controllers = Controllers(stack, layout, options.host, options.port + 1)
         self.client = self.controllers.create_client()
         self.corpus_job = resolve_job(layout.corpus_job_path, ENDLESS)
         authority = self.controllers.tls_files.ca_file.read_text()
-        self.racks.pass_barrier([list(self.controllers.addresses.values()), authority])
+        self.members.pass_barrier([list(self.controllers.addresses.values()), authority])
         with self.time_phase("all nodes join"):
             self.wait_for(lambda: len(self.client.get_cluster().nodes) == layout.node_count)
-            self.users = Users(self.controllers, layout)
+            self.tokens = {user: self.client.add_user(user) for user in USERS}
 
     @contextmanager
     def time_phase(self, title: str) -> Iterator[None]:
@@ -94,7 +94,7 @@ class Lab:
 
     def submit_job(self, job: Job, user: str, **planning: str) -> str:
         """Submit `job` as `user`, and return its id."""
-        job_id = self.users.clients[user].submit_job(job, **planning)
+        job_id = self.controllers.create_client(self.tokens[user]).submit_job(job, **planning)
         self.jobs[job_id] = job
         return job_id
 
@@ -122,6 +122,12 @@ class Lab:
         """Return `job` for one node, with a step of `--batch-size` samples."""
         job = replace(job, name=name, resources=Resources(1, 1))
         return replace(job, global_batch_size=self.options.batch_size)
+
+    def start_commands(self) -> None:
+        """Let the users begin."""
+        rates = (self.options.status_rate, self.options.submit_rate)
+        workload = users.Workload(self.tokens, list(self.jobs), self.controllers.ended_ids, *rates)
+        self.members.pass_barrier(msgspec.to_builtins(workload))
 
     def add_running_jobs(self) -> None:
         """Submit the wide job and the sweep, all on the whole corpus."""
@@ -158,26 +164,39 @@ class Lab:
         name = None
         while name is None:
             name = self.controllers.find_active_controller()
-        killed_at = time.monotonic()
+        killed_at = time.time()
         self.controllers.kill_controller(name)
         with self.time_phase("a standby answers after the failover"):
             self.client.get_status(self.running_ids[0])
-        self.outage = (killed_at, time.monotonic())
+        self.outage = (killed_at, time.time())
         self.controllers.start_controller(name)
         self.wait_for_commits("all jobs commit after the failover")
 
     def lose_rack(self) -> None:
         """Kill the nodes of one rack, and wait for commits and for two copies of every step."""
-        self.racks.pass_barrier()
+        self.members.pass_barrier()
         self.wait_for_commits("all jobs commit after the rack's loss")
         with self.time_phase("the remaining copies are repaired"):
             self.wait_for(lambda: not self.client.get_summary().underreplicated_count)
 
-    def check_commands(self) -> None:
+    def end_load(self) -> users.Results:
+        """Stop the users' commands, and check the logs of the racks."""
+        self.members.pass_barrier()
+        reports = self.members.pass_barrier()
+        (results,) = (report for report in reports if isinstance(report, dict))
+        reports.remove(results)
+        session_count, traceback_count = map(sum, zip(*reports, strict=True))
+        if session_count > self.layout.node_count:  # The failover ends one for each node.
+            self.misses.append(f"nodes lost {session_count} sessions")
+        if traceback_count := traceback_count + self.controllers.read_logs().count("Traceback"):
+            self.misses.append(f"the logs have {traceback_count} tracebacks")
+        return msgspec.convert(results, users.Results)
+
+    def check_commands(self, results: users.Results) -> None:
         """Print the latencies. No answer is possible while no controller is active."""
-        self.misses += [f"a command failed: {error!r}" for error in self.users.stop_commands()[:3]]
+        self.misses += [f"a command failed: {error}" for error in results.errors[:3]]
         began_at, ended_at = self.outage
-        for name, timings in self.users.timings.items():
+        for name, timings in results.timings.items():
             every = [seconds for _, seconds in timings]
             served = [s for at, s in timings if at + s < began_at or at > ended_at]
             print(
@@ -196,27 +215,26 @@ class Lab:
         if healthy := lost - set(self.layout.list_nodes(rack.LOST_RACK_INDEX)):
             self.misses.append(f"{len(healthy)} healthy nodes were lost")
         self.misses += [f"a job failed: {item.message}" for item in events if item.kind == "failed"]
-        self.racks.pass_barrier()
-        session_count, traceback_count = map(sum, zip(*self.racks.pass_barrier(), strict=True))
-        if session_count > self.layout.node_count:  # The failover ends one for each node.
-            self.misses.append(f"nodes lost {session_count} sessions")
         logs = self.controllers.read_logs()
-        if traceback_count := traceback_count + logs.count("Traceback"):
-            self.misses.append(f"the logs have {traceback_count} tracebacks")
         blocked_seconds = max(self.controllers.list_blocked_seconds(), default=0.0)
         print(f"terms: {logs.count('is active in term')}; longest block: {blocked_seconds:.2f} s")
         if blocked_seconds > MAX_BLOCKED_SECONDS:
             self.misses.append(f"an event loop blocked for {blocked_seconds:.2f} s")
 
-    def read_digests(self) -> list[tuple[Job, list[list[str]]]]:
+    def read_digests(self, submitted_ids: list[str]) -> list[tuple[Job, list[list[str]]]]:
         """Return each distinct computation, with the digests of the jobs that ran it."""
         small_job = resolve_job(self.layout.small_job_path, ())
         groups: dict[tuple[int, ...], tuple[Job, list[list[str]]]] = {}
-        for job_id, job in (dict.fromkeys(self.users.submitted_ids, small_job) | self.jobs).items():
+        for job_id, job in (dict.fromkeys(submitted_ids, small_job) | self.jobs).items():
             key = (id(job.data), job.seed, job.global_batch_size)
             digests = [row.digest for row in self.client.get_history(job_id)]
             groups.setdefault(key, (job, []))[1].append(digests)
         return list(groups.values())
+
+
+def get_slowest_percent(seconds: list[float]) -> float:
+    """Return the 99th percentile of `seconds`."""
+    return statistics.quantiles(seconds, n=100, method="inclusive")[98]
 
 
 def count_wrong_jobs(groups: list[tuple[Job, list[list[str]]]]) -> int:
@@ -241,12 +259,13 @@ def run_benchmark(layout: Layout, options: argparse.Namespace) -> list[str]:
     with ExitStack() as stack:
         lab = Lab(stack, layout, options)
         lab.add_paused_jobs()
-        lab.users.start_commands(list(lab.jobs), options.status_rate, options.submit_rate)
+        lab.start_commands()
         lab.add_running_jobs()
         lab.fail_over()
         lab.lose_rack()
-        lab.check_commands()
-        groups = lab.read_digests()
+        results = lab.end_load()
+        lab.check_commands(results)
+        groups = lab.read_digests(results.submitted_ids)
         lab.check_cluster()
     wrong_count = count_wrong_jobs(groups)
     step_counts = [len(digests) for _, histories in groups for digests in histories]
@@ -271,7 +290,7 @@ def main() -> None:
     add("--timeout", type=float, default=600, help="the longest wait for the end of a phase")
     add("--host", default="127.0.0.1", help="the address of this machine")
     add("--port", type=int, default=7470, help="the first of four ports")
-    add("--remote-racks", action="store_true", help="wait for racks on other machines")
+    add("--remote", action="store_true", help="wait for the racks and the users on other machines")
     add("--directory", help="an empty directory, which keeps the logs")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary:

@@ -5,6 +5,7 @@ HOST and PORT are the driver's `--host` and `--port`. Its barriers separate the 
 
 import argparse
 import multiprocessing
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -54,12 +55,15 @@ def run_rack(driver: Member, rack_index: int) -> None:
     process = context.Process(target=run_member, args=(log_path, run_nodes, nodes))
     process.start()
     try:
+        driver.pass_barrier()  # The start of the users' commands.
         driver.pass_barrier()
         if rack_index == LOST_RACK_INDEX:
             process.kill()
-        driver.pass_barrier()
+        driver.pass_barrier()  # The end of the load.
         log = log_path.read_text()
         driver.pass_barrier([log.count("lost its controller"), log.count("Traceback")])
+        with suppress(ConnectionError):
+            driver.pass_barrier()  # The driver closes it once it has read the jobs' histories.
     finally:
         process.kill()  # The nodes end with it.
 
