@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from soapstone.data import dataset as dataset_module
-from soapstone.data import parallel
+from soapstone.data import fingerprints, parallel
 from soapstone.data import reader as reader_module
 from soapstone.data.reader import SampleReader
 from soapstone.spec.errors import InputError
@@ -165,6 +165,9 @@ def test_an_id_outside_the_vocabulary_is_refused_at_the_latest_when_read(
     with pytest.raises(InputError, match=message):
         freeze_paths(path)
     monkeypatch.setattr(dataset_module, "FULL_SCAN_BYTES", 1000)
+    with pytest.raises(InputError, match=message):
+        freeze_paths(path)
+    monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 1000)
     reader = SampleReader(freeze_paths(path))
     assert reader.read_tokens(499).tolist() == [1] * 9
     with pytest.raises(InputError, match=message):

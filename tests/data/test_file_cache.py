@@ -239,3 +239,20 @@ def test_entries_of_newer_content_do_not_verify_it_for_an_older_job(site, monkey
     site.resolve_job("ada", *settings)
     with pytest.raises(DataChangedError):
         SampleReader(data).read_tokens(index)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "token"), [("uint16", 101), ("int16", -1), ("uint32", 1 << 16), ("int64", -1)]
+)
+def test_hashing_finds_an_id_outside_the_vocabulary(site, dtype, token):
+    tokens = np.random.default_rng(0).integers(1, 101, TOKEN_COUNT).astype(dtype)
+    path = site.directory / "tokens.npy"
+    np.save(path, tokens)
+    overrides = ('data.paths=["tokens.npy"]', f"data.dtype={dtype}")
+    site.resolve_job("alice", *overrides)
+    assert site.read_bytes < 1.1 * tokens.nbytes
+    tokens[-7] = token
+    wait_for_clock_tick()
+    np.save(path, tokens)
+    with pytest.raises(InputError, match=f"{token} at token offset {TOKEN_COUNT - 7} is outside"):
+        site.resolve_job("alice", *overrides)

@@ -43,8 +43,9 @@ logger = logging.getLogger(__name__)
 
 # At Python's 700, a decision's temporary objects survive long enough to cause full collections.
 GC_ALLOCATION_THRESHOLD = 20_000
-# A metadata call takes the GIL dozens of times, and by default waits up to 5 ms for each.
-GIL_SWITCH_SECONDS = 0.0005
+# The heartbeats of 480 nodes take the GIL thousands of times a second, and while a thread computes,
+# each time waits this long. The default is 5 ms.
+GIL_SWITCH_SECONDS = 0.0001
 
 
 def run_controller(options: ControllerOptions) -> None:

@@ -25,6 +25,9 @@ _MAX_BLOCK_COUNT = 1 << 19
 
 _PAGE_BYTES = 4096
 
+HEAD_BYTES = 4096
+"""The start of a file, which may have a header."""
+
 CHECKSUM_BYTES = 4
 _CHECKSUM_DTYPE = np.dtype("<u4")
 
@@ -37,10 +40,14 @@ def choose_block_bytes(total_bytes: int) -> int:
 
 
 class FileHashes(msgspec.Struct, frozen=True, array_like=True):
-    """The hashes of a whole file. `zero_bytes` counts the bytes of its all-zero pages."""
+    """The hashes of a whole file. `zero_bytes` counts the bytes of its all-zero pages.
+
+    `max_words` are its largest unsigned 16-bit and 32-bit words after the first `HEAD_BYTES`.
+    """
 
     content_hash: str
     zero_bytes: int
+    max_words: tuple[int, int]
     leaf_checksums: bytes
 
     def build_blocks(self, block_bytes: int) -> BlockChecksums:
@@ -52,13 +59,16 @@ def hash_file(url: str, size_bytes: int) -> FileHashes:
     """Return the hashes of the file `url`, which it reads once."""
     digest = xxhash.xxh3_64()
     checksums = []
-    zero_bytes = 0
+    zero_bytes = max_uint16 = max_uint32 = 0
     for start in range(0, size_bytes, BLOCK_BYTES):
         content = read_range(url, start, min(start + BLOCK_BYTES, size_bytes))
         digest.update(content)
         checksums.append(_compute_leaf_checksums(content, start))
         zero_bytes += _count_zero_bytes(content)
-    return FileHashes(digest.hexdigest(), zero_bytes, b"".join(checksums))
+        words = memoryview(content)[0 if start else HEAD_BYTES :]
+        max_uint16 = int(np.frombuffer(words, "<u2", len(words) // 2).max(initial=max_uint16))
+        max_uint32 = int(np.frombuffer(words, "<u4", len(words) // 4).max(initial=max_uint32))
+    return FileHashes(digest.hexdigest(), zero_bytes, (max_uint16, max_uint32), b"".join(checksums))
 
 
 def _compute_leaf_checksums(content: bytes, offset: int) -> bytes:

@@ -74,7 +74,7 @@ def freeze_file(
         else:
             frozen = _probe_file(url, status)
             frozen = replace(frozen, content_hash=hashes.content_hash, blocks=blocks)
-    return FrozenFile(frozen, status, zero_bytes=hashes.zero_bytes)
+    return FrozenFile(frozen, status, zero_bytes=hashes.zero_bytes, max_words=hashes.max_words)
 
 
 def _probe_file(url: str, status: FileStatus) -> InputFile:
@@ -168,7 +168,7 @@ class FrozenFile:
     """Reads a file, and verifies that it is unchanged since submission.
 
     A file with `verified_status` needs no check. `checked_at_ns` is the field of the file's
-    `Dataset`, and `zero_bytes` the field of `FileHashes`.
+    `Dataset`, and `zero_bytes` and `max_words` are those of `FileHashes`.
     """
 
     def __init__(
@@ -177,7 +177,9 @@ class FrozenFile:
         verified_status: FileStatus | None = None,
         checked_at_ns: int | None = None,
         zero_bytes: int = 0,
+        max_words: tuple[int, int] | None = None,
     ) -> None:
+        self.max_words = max_words
         self.zero_bytes = zero_bytes
         self.frozen = frozen
         self.url = frozen.url

@@ -1,5 +1,6 @@
 """Describe, check and hash the token files of a corpus, reusing cached results."""
 
+import functools
 from collections.abc import Container, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
@@ -7,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from soapstone.data.block_checksums import choose_block_bytes
+from soapstone.data.block_checksums import HEAD_BYTES, choose_block_bytes
 from soapstone.data.file_cache import (
     MIN_CACHED_CORPUS_BYTES,
     CacheEntry,
@@ -30,7 +31,6 @@ from soapstone.spec.job import InputFile, Packing, TokenFile
 from soapstone.spec.units import format_bytes
 
 _MIN_ANNOUNCED_BYTES = 1 << 37
-_PROBE_BYTES = 4096
 
 KnownFiles = Mapping[str, InputFile]
 """Files that the cluster has hashed, by URL. If it is None, a long read raises `LongReadError`."""
@@ -159,10 +159,11 @@ class CorpusFreezer:
         url = item.entry.url
         with item.source.prefix_source_errors():
             finds_index = url not in item.source.bare_urls
+            freeze_part = functools.cache(self._freeze_part)
             file = freeze_token_file(
-                url, item.source.dtype, self._freeze_part, self._checks_content, finds_index
+                url, item.source.dtype, freeze_part, self._checks_content, finds_index
             )
-            self._check_tokens(file)
+            self._check_tokens(file, freeze_part(url).max_words)
             if item.mask_url is not None:
                 mask = self._freeze_part(item.mask_url).frozen
                 check_mask(mask, file)
@@ -182,8 +183,11 @@ class CorpusFreezer:
         reader = read_hashes if self._uses_cache else None
         return freeze_file(url, self._check, self._block_bytes, reader)
 
-    def _check_tokens(self, token_file: TokenFile) -> None:
-        """Check all ids of `token_file` (`Check.FULL`), or the first ones."""
+    def _check_tokens(self, token_file: TokenFile, max_words: tuple[int, int] | None) -> None:
+        """Check the first ids of `token_file`, and all if the `max_words` of its hashes allow.
+
+        The file is read again only to find an id that they show, or for `Check.FULL`.
+        """
         url = token_file.file.url
         if np.iinfo(token_file.dtype).max < self._vocabulary_size - 1:
             raise InputError(
@@ -194,9 +198,11 @@ class CorpusFreezer:
         if is_http_url(url) and (size_bytes := token_file.file.size_bytes):
             read_range(url, size_bytes - 1, size_bytes)  # It fails if the server ignores ranges.
         source = TokenSource(token_file, self._vocabulary_size)
-        if self._check is Check.FULL:
+        token_bytes = np.dtype(token_file.dtype).itemsize
+        max_id = (255, *max_words)[min(token_bytes // 2, 2)] if max_words else 0
+        if self._check is Check.FULL or max_id >= self._vocabulary_size:
             for _ in source.scan_tokens(0, token_file.token_count):
                 pass
         else:
-            stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
+            stop = min(token_file.header_bytes + HEAD_BYTES, token_file.file.size_bytes)
             source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)

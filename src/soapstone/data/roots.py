@@ -39,7 +39,8 @@ class BackupLocation(NamedTuple):
 def list_backups(url: str) -> list[BackupLocation]:
     """Return the backups that contain `url`, from its text alone, without resolving links."""
     text = unquote(url) if is_url(url) else url
-    matches = list(_BACKUP_DIRECTORY.finditer(text))
+    if not (matches := list(_BACKUP_DIRECTORY.finditer(text))):
+        return []
     check_size(f"the path {url[:100]}...", len(matches), MAX_NESTED_BACKUPS, "backup directories")
     return [BackupLocation(text[: match.end()], match[1]) for match in matches]
 

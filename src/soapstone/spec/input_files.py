@@ -1,6 +1,7 @@
 """The frozen files of a job."""
 
 from collections.abc import Iterator
+from itertools import repeat
 
 from soapstone.spec.job import Dataset, InputFile, Job
 
@@ -20,7 +21,7 @@ def iterate_input_files(job: Job) -> Iterator[tuple[str, InputFile]]:
     for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):
         if dataset is not None:
             key = "data.sources" if dataset.parts else key
-            yield from ((key, file) for file in dataset.list_input_files())
+            yield from zip(repeat(key), dataset.list_input_files())
     yield from (("model.init_from", file) for file in job.model.weights)
     if (state := job.initial_state) is not None:
         files = (*state.weights, *state.first_moment, *state.second_moment)

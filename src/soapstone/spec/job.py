@@ -1,7 +1,8 @@
 """A resolved job: every default filled in and every input file frozen."""
 
 from collections.abc import Callable
-from itertools import groupby
+from itertools import chain, groupby
+from operator import attrgetter
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -94,6 +95,9 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     sample_count: int
 
 
+_get_parts = attrgetter("file", "index", "mask")
+
+
 class TokenFile(msgspec.Struct, frozen=True):
     """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index.
 
@@ -111,7 +115,7 @@ class TokenFile(msgspec.Struct, frozen=True):
 
     def list_files(self) -> list[InputFile]:
         """Return the tokens, followed by the index and the mask if there are any."""
-        return [part for part in (self.file, self.index, self.mask) if part]
+        return list(filter(None, _get_parts(self)))
 
     def map_files(self, convert: Callable[[InputFile], InputFile]) -> "TokenFile":
         """Return this description with `convert` applied to the tokens, the index and the mask."""
@@ -184,7 +188,7 @@ class Dataset(msgspec.Struct, frozen=True):
 
     def list_input_files(self) -> list[InputFile]:
         """Return each token file, followed by its index and its mask if it has them."""
-        return [part for item in self.files for part in item.list_files()]
+        return list(filter(None, chain.from_iterable(map(_get_parts, self.files))))
 
     @property
     def has_masks(self) -> bool:
