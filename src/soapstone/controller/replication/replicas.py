@@ -18,6 +18,8 @@ from soapstone.protocol.messages import (
     Retain,
 )
 
+BROADCAST_SECONDS = 300.0
+
 
 class Replicas:
     """Keeps the stores of a job fenced, replicated and free of obsolete states.
@@ -82,6 +84,8 @@ class Replicas:
         self.handover = StepHandover(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
+        self._skipped: set[str] = set()  # Those of `_informed` that have an earlier `Retain`.
+        self._broadcast_at = 0.0
         self._min_current_copy_id = 0  # Copies with lower ids began under an earlier `Retain`.
 
     def _get_first_trimmed_step(self) -> int:
@@ -123,7 +127,9 @@ class Replicas:
                 self.trimming.handle_copy_finished(name, report)
                 self.handover.handle_copy_finished(report)
                 is_stopped = self._context.writer.desired.state != "running"
-                if is_stopped and report.copy_id < self._min_current_copy_id:
+                if name in self._skipped or (
+                    is_stopped and report.copy_id < self._min_current_copy_id
+                ):
                     self._informed.discard(name)  # The copy may be of a step that was released.
             case ChunksDiscarded():
                 self.trimming.handle_discarded(name, report)
@@ -135,7 +141,8 @@ class Replicas:
     def send_retain(self) -> None:
         """Send the confirmed record's checkpoints to each fenced store that has not had them.
 
-        Nothing is deleted while the record's own step has not been found.
+        A commit goes only to the stores that have its step or a released one, and to all others
+        every `BROADCAST_SECONDS`. Nothing is deleted until the record's own step is found.
         """
         record = self._context.writer.confirmed
         if record is None or record.latest is None or self.conflict is not None:
@@ -159,9 +166,11 @@ class Replicas:
             if self._retain is not None:
                 self._min_current_copy_id = next(self._context.copy_ids)
             self._retain = retain
-            self._informed = set()
+            self._skipped = self._select_unaffected_stores(retain)
+            self._informed = set(self._skipped)
         if len(self._informed) < len(self.survey.fenced):
             self._context.environment.send(sorted(self.survey.fenced - self._informed), retain)
+            self._skipped &= self._informed
             self._informed |= self.survey.fenced
 
     def forget_node(self, name: str) -> None:
@@ -170,6 +179,16 @@ class Replicas:
         self.repair.forget_node(name)
         self.trimming.forget_node(name)
         self._informed.discard(name)
+
+    def _select_unaffected_stores(self, retain: Retain) -> set[str]:
+        """Return the informed stores for which the new `retain` may wait."""
+        now = self._context.environment.get_time()
+        affected = self.survey.list_affected_stores(retain.confirmed.key, retain.pinned)
+        is_training = self._context.writer.desired.state == "running" and not retain.is_recomputing
+        if is_training and now < self._broadcast_at:
+            return self._informed - affected
+        self._broadcast_at = now + BROADCAST_SECONDS
+        return set()
 
     def _is_found(self, checkpoint: CheckpointMetadata) -> bool:
         key = checkpoint.key

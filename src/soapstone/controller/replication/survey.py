@@ -64,6 +64,7 @@ class Survey:
         self._new_stores: set[str] = set()  # They lacked the job when they were first asked.
         self._membership_version: int | None = None
         self._holdings: dict[StateKey, dict[str, ChunkRanges]] = defaultdict(dict)
+        self._dropped_holders: dict[StateKey, set[str]] = {}
         self._placements: dict[StateKey, Placement] = {}
 
     @property
@@ -187,10 +188,24 @@ class Survey:
         """Note the acknowledged copies of a new step, and forget the states that were dropped."""
         kept = {item.checkpoint.key for item in self._context.writer.desired.list_checkpoints()}
         for dropped in self._holdings.keys() - kept:
-            del self._holdings[dropped]
+            self._dropped_holders[dropped] = set(self._holdings.pop(dropped))
             self._placements.pop(dropped, None)
         self._holdings[key] = dict(holdings)
         self._placements[key] = placement
+
+    def list_affected_stores(self, confirmed: StateKey, pinned: Iterable[StateKey]) -> set[str]:
+        """Return the holders of `confirmed`, and of each other state that is not `pinned`.
+
+        Those of a state that `add_step` has dropped are returned only once.
+        """
+        names: set[str] = set()
+        pinned_keys = set(pinned) - {confirmed}
+        for key in self._holdings.keys() - pinned_keys:
+            names.update(self._holdings[key])
+        for key in self._dropped_holders.keys() - pinned_keys:
+            is_obsolete = key != confirmed
+            names |= self._dropped_holders.pop(key) if is_obsolete else self._dropped_holders[key]
+        return names
 
     def get_placement(self, checkpoint: CheckpointMetadata) -> Placement:
         """Return the connected holders of every chunk of `checkpoint`."""
