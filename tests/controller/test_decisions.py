@@ -11,7 +11,7 @@ from soapstone.controller.queue.claims import Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.replication import retention
 from soapstone.controller.timeouts import Timeouts
-from soapstone.protocol.messages import Join
+from soapstone.protocol.messages import Heartbeat, Join
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec import checkpoint_steps
@@ -79,6 +79,22 @@ def test_nodes_on_one_file_system_share_their_free_disk(loopback, device_numbers
     disks = DiskAccount(clock, Timeouts(), membership)
     needed_bytes = disks.sum_by_disk(dict.fromkeys("abcd", 150))
     assert disks.count_missing_bytes("job", needed_bytes).total() == 400 * is_shared
+
+
+@pytest.mark.parametrize(("total_bytes", "expected_bytes"), [(1300, 350), (400, 300)])
+def test_the_survivors_on_a_divided_disk_may_use_half_of_a_lost_share(total_bytes, expected_bytes):
+    membership = Membership(SimpleNamespace(get_time=float, get_unix_time=float), Timeouts())
+    nodes = [replace(build_node(name), loopback=True, disk_bytes=300) for name in "abcd"]
+    joins = [Join(versions=VERSIONS, node=n, disk_id=n.name, store_address=("", 0)) for n in nodes]
+    heartbeat = Heartbeat(disk_bytes=300, total_disk_bytes=total_bytes)
+    for join in joins:
+        membership.add_member(join)
+        membership.record_heartbeat(join.node.name, heartbeat)
+    membership.remove_member("d")
+    membership.record_heartbeat("a", heartbeat)
+    assert [node.disk_bytes for node in membership.list_usable()] == [expected_bytes] * 3
+    membership.add_member(joins[-1])
+    assert [node.disk_bytes for node in membership.list_usable()] == [300] * 4
 
 
 def test_the_job_hash_ignores_locations_but_not_content():

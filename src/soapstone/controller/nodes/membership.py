@@ -2,7 +2,7 @@
 
 import errno
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
@@ -29,6 +29,8 @@ SUSPICION_SECONDS = 600.0
 # Disconnections count against a node for this many times `exclusion_seconds`.
 DISCONNECTION_PERIODS = 4
 MAX_REBOOT_SECONDS = 600.0
+# The part of a lost node's share of a disk that its files are assumed to leave to the others.
+INHERITED_DISK_FRACTION = 0.5
 MAX_SETTLE_PERIODS = 5
 MAX_NAMED_NODES = 20
 
@@ -184,6 +186,8 @@ class Membership:
         self._has_started = False
         self._link_description: tuple[int, str | None] = (self.version, None)
         self._departed_at = -inf
+        # By `disk_name` and by node, the `disk_bytes` that each has reported in this term.
+        self._disk_shares: dict[str, dict[str, int]] = defaultdict(dict)
         self._lost_at: dict[str, float] = {}
         self._left_at: dict[str, float] = {}  # For the nodes that have handed over.
         self.start_timers()
@@ -218,9 +222,30 @@ class Membership:
         for node in unify_hosts(join, (member.join for member in self.members.values())):
             self.set_profile(node)
         self._names_by_disk_id[join.disk_id] = join.node.name
+        self._divide_disk(self.members[join.node.name], join.node.disk_bytes)
         self.speeds.forget_node(join.node.name)
         self.events.record_event("node_joined", f"on host {join.node.host}", [join.node.name])
         self.version += 1
+
+    def _divide_disk(self, member: Member, share_bytes: int | None = None) -> None:
+        """Note the `share_bytes` of `member`, and set the `disk_bytes` of the nodes on its disk.
+
+        If their shares divide the disk, the connected nodes get a part of those of the lost ones.
+        """
+        shares = self._disk_shares[member.disk_name]
+        if share_bytes is not None:
+            shares[member.node.name] = share_bytes
+        members = [self.members[name] for name in shares.keys() & self.members.keys()]
+        members = [item for item in members if item.disk_name == member.disk_name]
+        total_bytes = max((item.heartbeat.total_disk_bytes for item in members), default=0)
+        lost_bytes = sum(shares.values()) - sum(shares[item.node.name] for item in members)
+        inherited_bytes = (
+            INHERITED_DISK_FRACTION * lost_bytes * (sum(shares.values()) <= total_bytes)
+        )
+        for item in members:
+            byte_count = shares[item.node.name] + int(inherited_bytes / len(members))
+            if byte_count != item.node.disk_bytes:
+                self.set_profile(replace(item.node, disk_bytes=byte_count))
 
     def _mark_leaving(self, name: str) -> None:
         self.leaving.add(name)
@@ -244,7 +269,9 @@ class Membership:
 
     def remove_member(self, name: str) -> None:
         """End the session of node `name`. A node that keeps disconnecting is avoided."""
-        self._names_by_disk_id.pop(self.members.pop(name).join.disk_id, None)
+        member = self.members.pop(name)
+        self._names_by_disk_id.pop(member.join.disk_id, None)
+        self._divide_disk(member)
         now = self._environment.get_time()
         if name in self.leaving:
             self.leaving.remove(name)
@@ -300,8 +327,8 @@ class Membership:
                 self.events.record_event("store_failed", heartbeat.store_error, [name])
         if heartbeat.is_leaving and name not in self.leaving:
             self._mark_leaving(name)
-        if heartbeat.disk_bytes > member.node.disk_bytes:
-            self.set_profile(replace(member.node, disk_bytes=heartbeat.disk_bytes))
+        if heartbeat.disk_bytes > self._disk_shares[member.disk_name].get(name, 0):
+            self._divide_disk(member, heartbeat.disk_bytes)
             self.version += 1
         member.entry_counts |= heartbeat.entry_counts
         member.heartbeat = heartbeat
