@@ -9,9 +9,11 @@ from soapstone.optimizer.adamw import build_update
 from soapstone.spec.metrics import StepMetrics
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
+from tests.support.gradient_errors import convert_to_stored, measure_errors, resolve_case
 from tests.support.gradient_scale import check_first_gradient, resolve_job_with_tiny_row
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import PAD_TOKEN_ID
+from tests.support.loss_spikes import commit_losses
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
@@ -36,3 +38,16 @@ def test_a_padding_row_with_denormals_has_the_gradient_of_pytorch(tmp_path):
 def test_a_tiny_epsilon_is_applied(tmp_path):
     job = resolve_job(write_job_file(tmp_path), ["optimizer.epsilon=1e-20"])
     assert build_update(job, StepMetrics(1, 1.0, 1.0, 1e-3, 1)).vector.epsilon == 1e-20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored job keeps its digests")
+def test_a_job_of_an_earlier_release_has_an_accurate_int8_gradient(tmp_path):
+    job = resolve_case(tmp_path, "qwen3", "padding", "int8", layer_count=2, step_count=3)
+    *_, errors = measure_errors(convert_to_stored(job), tmp_path)
+    assert max(errors.values()) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step has been kept yet")
+def test_an_early_spike_can_be_rolled_back():
+    spike = commit_losses([2.0] * 49 + [9.0] * 3, step_seconds=10.0).loss_spike
+    assert "rolls it back" in spike.describe()
