@@ -239,3 +239,29 @@ def test_a_backlog_of_kept_steps_delays_no_periodic_save(tmp_path, monkeypatch):
     assert train.saves.pending_count > 20
     assert max(train.written_steps) >= 40
     assert {1, 2, 3} <= set(train.written_steps)
+
+
+@pytest.mark.parametrize("save_seconds", [0, 3])
+@pytest.mark.parametrize("rebuilt_step", [6, 9, 13, 20])
+def test_the_progress_of_a_rebuild_overtakes_no_restored_named_step(
+    tmp_path, monkeypatch, rebuilt_step, save_seconds
+):
+    def is_rebuilt(status):
+        return status.recomputation and status.recomputation.step >= rebuilt_step
+
+    named_steps = (5, 8, 11, 30)
+    train = SimulatedTrain(tmp_path, monkeypatch, checkpoint=Checkpoint(keep_steps=named_steps))
+    train.world.wait_for_status(train.job_id, min_step=40)
+    replace_nodes(train.world, train.job_id)
+    train.begin_allocation()
+    end_block = train.block_saves()
+    train.world.run_command(recomputation_commands.rebuild_job, train.job_id)
+    if save_seconds:
+        train.train_until(is_rebuilt)
+    else:  # The steps are restored between the last `advance` and the end of the allocation.
+        train.world.run_until(lambda: is_rebuilt(train.poll()))
+    train.world.queue.schedule(save_seconds, end_block)
+    assert not train.save_all_steps()
+    *earlier_steps, last_step = train.written_steps
+    assert last_step >= rebuilt_step and train.saves.has_saved_progress
+    assert earlier_steps == [step for step in named_steps if step < last_step]

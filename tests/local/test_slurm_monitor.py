@@ -52,6 +52,12 @@ def test_only_a_finished_job_with_work_left_is_requeued(
     assert follow_job(state, has_pending_saves, remaining_seconds) == is_requeued
 
 
+def test_the_result_is_the_status_after_the_last_saves():
+    follower, saves = Mock(), Mock(longest_seconds=0.0)
+    allocation = Mock(get_remaining_seconds=lambda: 3600)
+    assert follow_saved_job(follower, Mock(), Mock(), saves, allocation) is follower.poll()
+
+
 @pytest.mark.parametrize(
     ("backup_url", "is_moved"),
     [("/old/run/saves", True), ("/shared/backups", False), ("s3://bucket/saves", False)],

@@ -53,8 +53,8 @@ class Saves:
 
     `longest_seconds` is the duration of the slowest save, and `pending_count` saves are under way
     or waiting. Those in `directory` are deleted once they are neither among the newest nor of a
-    pinned step. A recomputation's progress is saved like a new step, and then sets
-    `has_saved_progress`.
+    pinned step. A recomputation's progress is saved like a new step. That, or the save of a step
+    that a user has named, sets `has_saved_progress`.
     """
 
     def __init__(
@@ -83,6 +83,7 @@ class Saves:
         self._pending_since: tuple[int, float] | None = None
         self._handled_state: object = None
         self._progress_steps: set[int] = set()
+        self._requested_named_steps: set[int] = set()
         self._due_at = 0.0
 
     def rebuild_finished_job(self, report: Report) -> None:
@@ -144,6 +145,7 @@ class Saves:
             return
         backups = self._client.list_backups(self._job_id)
         pending_steps = _list_pending_steps(backups)
+        self._record_progress(backups)
         if self._is_periodic_save_pending and self._requested_step not in pending_steps:
             self._is_periodic_save_pending = False
             self._report_save(self._requested_step, backups, report)
@@ -167,12 +169,13 @@ class Saves:
         """
         deadline = time.monotonic() + timeout_seconds
         status = self._poll_status(follower)
-        self._request_progress_save(is_urgent=True)  # A pause ends a verification.
+        self._request_progress_save()  # A pause ends a verification.
         if not status.is_final:
             self._client.pause_job(self._job_id)
             status = self._poll_status(follower)
         is_stored = status.copy_count != 0 and not _is_recomputing(status)
-        if status.step == status.start_step or not (is_stored or self._progress_steps):
+        has_restored_steps = self._progress_steps or self._requested_named_steps
+        if status.step == status.start_step or not (is_stored or has_restored_steps):
             return False
         requested_steps: set[int] = set()
         worked_at = time.monotonic()
@@ -180,9 +183,8 @@ class Saves:
             backups = self._client.list_backups(self._job_id)
             self._report_save(status.step, backups, report)
             pending_steps = _list_pending_steps(backups)
-            self.has_saved_progress |= not self._progress_steps.isdisjoint(backups.written_steps)
-            final_steps = sorted(self._progress_steps & pending_steps)
-            final_steps += _order_final_saves(backups) if is_stored else []
+            self._record_progress(backups)
+            final_steps = _order_final_saves(backups, self._progress_steps, status, is_stored)
             unsaved_steps = self._list_unsaved_steps(final_steps, status, backups)
             steps = [
                 step
@@ -233,17 +235,33 @@ class Saves:
         if self._pending_since is None and step is not None:
             self._pending_since = step, now
 
-    def _request_progress_save(self, is_urgent: bool = False) -> None:
-        """Save the last recomputed step. The next one may replace it before the request arrives."""
+    def _record_progress(self, backups: BackupList) -> None:
+        self._requested_named_steps |= _list_pending_steps(backups) & {*_list_named_steps(backups)}
+        steps = self._progress_steps | self._requested_named_steps
+        self.has_saved_progress |= not steps.isdisjoint(backups.written_steps)
+
+    def _request_progress_save(self) -> None:
+        """Save the last recomputed step, after the named steps that were restored before it.
+
+        The next step may replace it before the request arrives.
+        """
+        status = self._client.get_status(self._job_id)
+        if _get_progress_step(status) is None:
+            return
+        backups = self._client.list_backups(self._job_id)
+        named_steps = [s for s in _list_named_steps(backups) if not self._is_saved(s, backups)]
         refused_step = None
-        while (step := _get_progress_step(self._client.get_status(self._job_id))) != refused_step:
-            if step is None:
-                return
+        while (step := _get_progress_step(status)) is not None and step != refused_step:
             with suppress(InputError):
-                self._client.back_up_step(self._job_id, step, is_urgent=is_urgent)
+                for named_step in [s for s in named_steps if s <= step and not _is_lost(s, status)]:
+                    named_steps.remove(named_step)
+                    self._client.back_up_step(self._job_id, named_step)
+                    self._requested_named_steps.add(named_step)
+                self._client.back_up_step(self._job_id, step)
                 self._progress_steps.add(step)
                 return
             refused_step = step
+            status = self._client.get_status(self._job_id)
 
     def _request_periodic_save(self, status: JobStatus, is_urgent: bool) -> None:
         if _is_recomputing(status):
@@ -322,10 +340,17 @@ def _list_named_steps(backups: BackupList) -> list[int]:
     return _list_kept_steps(backups, (KEPT_PREFIX, SPIKE_PREFIX))
 
 
-def _order_final_saves(backups: BackupList) -> list[int]:
-    """Return the steps to save before the allocation ends, of which the last may lack the time."""
-    named_steps = _list_named_steps(backups)
-    return list(dict.fromkeys((*named_steps, backups.step, *_list_kept_steps(backups))))
+def _order_final_saves(
+    backups: BackupList, progress_steps: set[int], status: JobStatus, is_stored: bool
+) -> list[int]:
+    """Return the steps to save before the allocation ends, of which the last may lack the time.
+
+    Unless the committed step `is_stored`, there are only those that a rebuild has restored.
+    """
+    steps = [step for step in _list_named_steps(backups) if is_stored or not _is_lost(step, status)]
+    steps += sorted(progress_steps & _list_pending_steps(backups))
+    steps += [backups.step, *_list_kept_steps(backups)] if is_stored else []
+    return list(dict.fromkeys(steps))
 
 
 def _get_progress_step(status: JobStatus) -> int | None:

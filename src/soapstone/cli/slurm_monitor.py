@@ -76,4 +76,6 @@ def follow_saved_job(
         display.show_message("the export is left to the next allocation: the time limit is near")
         allocation.needs_requeue = True
         raise KeyboardInterrupt
+    with suppress(ClusterUnavailableError):
+        status = follower.poll()  # The last saves may have ended an earlier backup's error.
     return status
