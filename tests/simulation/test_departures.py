@@ -276,6 +276,19 @@ def test_the_last_holders_wait_for_a_host_that_is_rebooting(is_orderly):
     assert count_staying_copies(world, job_id) == 1
 
 
+def test_the_last_holders_wait_for_a_host_whose_disk_fails_for_a_while():
+    world = World(seed=1, node_count=3)
+    disk = world.agents["node2"].store.disk
+    disk.is_failing = disk.is_only_full = True
+    job_id, names = store_job(world)
+    for name in names:
+        world.agents[name].terminate()
+    world.queue.run_for(60)
+    disk.is_failing = False
+    world.run_until(lambda: not any(world.agents[name].is_alive for name in names))
+    assert count_staying_copies(world, job_id) == 1
+
+
 def test_the_copies_of_many_jobs_use_all_targets_and_both_holders():
     world = World(seed=1, node_count=2)
     for index in range(8):

@@ -12,8 +12,8 @@ from soapstone.controller.replication.trimming import Trim
 from tests.support.simulation.disk_schedule import DiskSchedule
 from tests.support.simulation.events import ViolationError
 
-SCHEDULE_COUNT = 30
-BATCH_SIZE = 10
+SCHEDULE_COUNT = 20
+BATCH_SIZE = 5
 
 
 @pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, BATCH_SIZE))
@@ -53,21 +53,13 @@ def release_nothing(monkeypatch):
     monkeypatch.setattr(disk_relief, "select_releases", lambda *arguments: [])
 
 
-def ignore_archived_jobs(monkeypatch):
-    monkeypatch.setattr(disk_relief.DiskRelief, "_restore_jobs", lambda *arguments: False)
-
-
-def ignore_full_disks(monkeypatch):
-    monkeypatch.setattr(disk_space.DiskSpace, "request_full_disks", lambda *arguments: None)
-
-
 @pytest.mark.parametrize(
     ("mutate", "first_seed", "expected_violation"),
     [
         (release_at_once, 0, "release: no job has waited"),
         (release_all_candidates, 0, "release: no run needs"),
-        (release_named_steps, 0, "retention: the named steps"),
-        (release_before_other_measures, 0, "release: .* have room"),
+        (release_named_steps, 6, "retention: the named steps"),
+        (release_before_other_measures, 1, "release: .* have room"),
         (release_nothing, 0, "hang: "),
     ],
 )

@@ -21,14 +21,14 @@ class StayingHosts(NamedTuple):
     """The hosts that can take a leaving node's copies, now or after a short interruption.
 
     Those that are not `in_service` take only what no other host can. Unless they `can_commit`, the
-    log stops once the leaving nodes have exited. If the cluster `has_rebooting_host`, a chunk that
-    only leaving nodes have waits for that host.
+    log stops once the leaving nodes have exited. If the cluster `has_recovering_host`, which is
+    absent or cannot store, a chunk that only leaving nodes have waits for that host.
     """
 
     hosts: frozenset[str]
     in_service: frozenset[str]
     can_commit: bool
-    has_rebooting_host: bool
+    has_recovering_host: bool
 
 
 def find_staying_hosts(membership: Membership) -> StayingHosts:
@@ -39,14 +39,16 @@ def find_staying_hosts(membership: Membership) -> StayingHosts:
         if not member.is_leaving and member.heartbeat.store_error is None
     ]
     returning = frozenset(node.host for node in membership.list_returning())
-    rebooting = {node.host for node in membership.list_rebooting()}
-    rebooting -= {member.node.host for member in membership.members.values()}
+    recovering = {node.host for node in membership.list_rebooting()}
+    others = membership.members.values()
+    recovering |= {m.node.host for m in others if m.heartbeat.store_error and not m.is_draining}
+    recovering -= {member.node.host for member in others if member.is_leaving}
     is_mirrored = count_hosts(membership.known.values()) <= COPY_COUNT  # Each has every chunk.
     return StayingHosts(
         hosts=returning.union(member.node.host for member in members),
         in_service=returning.union(m.node.host for m in members if m.is_reliable_holder),
         can_commit=count_hosts(member.node for member in members) >= COPY_COUNT,
-        has_rebooting_host=bool(rebooting) and not is_mirrored,
+        has_recovering_host=bool(recovering) and not is_mirrored,
     )
 
 
@@ -197,7 +199,7 @@ def _check_shard(
         is_lacking = not staying.in_service <= reliable or (
             len(remaining) < COPY_COUNT and not staying.hosts <= remaining
         )
-        is_lacking |= staying.has_rebooting_host and not remaining
+        is_lacking |= staying.has_recovering_host and not remaining
     if is_lacking:
         return DrainBlocker(f"{subject} does not have {COPY_COUNT} copies on other hosts yet")
     return None

@@ -45,10 +45,11 @@ class StepHandover:
                 shards = [ChunkShard(subtract_ranges(s.chunks, chunks), s.holders) for s in shards]
         if not (shards := [shard for shard in shards if shard.chunks]):
             return HandoverState.DONE
+        self._copies = {
+            k: c for k, c in self._copies.items() if self._is_staying(c.transfer.target)
+        }
         transfers = [copy.transfer for copy in self._copies.values()]
-        if self._has_failed or any(
-            not self._is_staying(item.target) or item.has_stalled() for item in transfers
-        ):
+        if self._has_failed or any(item.has_stalled() for item in transfers):
             return HandoverState.FAILED
         if transfers:
             return HandoverState.RUNNING
