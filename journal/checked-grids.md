@@ -45,7 +45,7 @@ repetitions for an overflow. SmolLM2 has the same errors in both versions. Disti
 - With padding, the biases of step 1 are zero, and get a huge gradient. The matrices are then 100% off in `fp32` and `bf16`. By the rule of the [refinement](gradient-scale.md), a gradient stays
   rounded to zero if it is far below `epsilon` after the clipping. int8 had at most 9.3%.
 - `large_logits` adds 60 to one feature of the tied embedding, so all tokens look alike, and the gradients of queries and keys nearly cancel. Their errors were up to 42% in `fp32`,
-  11 times the gradient in `bf16`, and 212 times in int8. The medians stayed below 3%, and the untied `gpt_neox` had at most 4.3%. The [rounding probe](rounding-probe.md) stops such an int8 job.
+  11 times the gradient in `bf16`, and 212 times in int8. The medians stayed below 3%, and the untied `gpt_neox` had at most 4.3%. Stopping such a job [failed](rounding-probe.md#the-limits).
 
 The same case in GPT-2 shows a cost that remains. Its query and key matrices round to zero in step 1, and get their first moment in later steps. Their fixed grid then lowered `grid_bits`
 to -30, although that does not apply to them, and it returned by one bit a step. The floor from `epsilon` bounds the effect, which is more bits in each sum; steps 5 to 10 were not repeated.

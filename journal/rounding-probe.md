@@ -28,7 +28,7 @@ A factor of all columns failed in `bf16`: the first norm cancels it, so the firs
 ## The limits
 
 One probe is too noisy for a single matrix: one key matrix of GPT-2 in int8 changed by 104% of its norm, where its true error was 35%. So a change is divided by the larger of the two
-norms, and counts only as far as a second probe, with 1 - 2^-7, repeats it. These are the median and largest results on 2 x 256 tokens of Shakespeare:
+norms, and a job stops only if a second probe, with 1 - 2^-7, agrees. With each matrix's smaller change, these are the median and largest results on 2 x 256 tokens of Shakespeare:
 
 | | `bf16` | `int8` |
 |---|---|---|
@@ -40,7 +40,10 @@ norms, and counts only as far as a second probe, with 1 - 2^-7, repeats it. Thes
 | 0.4 (33% and 60%) | 45%, 73% | 60%, 74% |
 | Cancelling queries and keys, GPT-2 and Qwen2 | 1%, 1% | 1%, 84% and 100% |
 
-The limits are 40% and 80%. In `bf16`, the cancelling gradients and their errors are both far below `epsilon`, so AdamW does not follow them, and the job runs.
+The limit is 40% for the median. A limit of 80% for each matrix also stopped the cancelling gradients in int8, and **failed**: an independent model tester resumed healthy
+24-layer int8 jobs from random weights, and one late query or key matrix changed by up to 122% at 3 or 4 of 10 steps, with a median of 2%. That happens near the loss of a unigram
+model, and ends by itself. So those gradients are noise for a while in ordinary int8 training, and stopping is worse than going on. This stays open. In `bf16`, the
+cancelling gradients and their errors were far below `epsilon`, and the tester's job had at most 48%.
 Routers and experts are left out: with few targets, one near-tie changes their gradient wholly, and both sides are valid. No large or published sparse checkpoint was measured.
 
 Only the first update from given weights, which includes a resume, has a probe. We dropped a probe in every thousandth step, because we could not measure its false alarms on a large model.

@@ -282,6 +282,28 @@ def test_an_indexed_override_without_recorded_rows_must_be_repeated_after_an_edi
     assert list_phase_settings(job)[-1].weights == {"code": 1, "math": 3, "web": 10}
 
 
+@pytest.mark.parametrize(("old_steps", "new_steps"), [((5,), (6, 8)), ((4, 6), (6, 8))])
+def test_the_override_of_an_ambiguous_phase_must_be_repeated(tmp_path, old_steps, new_steps):
+    def write_phases(steps):
+        phases = [{"start_step": step, "weights": {"web": step}} for step in steps]
+        return write_recipe(tmp_path, steps=9, phases=phases)
+
+    overrides = [f"phases[{len(old_steps) - 1}].global_batch_size=24"]
+    origin = resolve_job(write_phases(old_steps), overrides), 1
+    path = write_phases(new_steps)
+    with pytest.raises(InputError, match=r"--set phases\[.\]\.global_batch_size, and"):
+        resolve_job(path, origin=origin)
+    job = resolve_job(path, ["phases[1].global_batch_size=24"], origin=origin)
+    assert [p.start_step for p in list_phase_settings(job) if p.global_batch_size == 24] == [8]
+
+
+def test_the_batch_size_of_a_removed_first_phase_is_not_kept(tmp_path):
+    path = write_job_file(tmp_path, steps=9, phases=[{"start_step": 1, "global_batch_size": 3}])
+    origin = resolve_job(path), 2
+    expected = resolve_job(write_job_file(tmp_path, steps=9)).global_batch_size
+    assert resolve_job(path, origin=origin).global_batch_size == expected != 3
+
+
 def test_a_source_with_a_dot_in_its_name_keeps_its_override(tmp_path):
     path = write_recipe(tmp_path, {"web": SOURCES["web"], "web.1.7": SOURCES["math"]}, steps=9)
     origin = resolve_job(path, ["data.sources.web.1.7.weight=9"]), 2

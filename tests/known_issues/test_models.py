@@ -51,3 +51,10 @@ def test_a_job_of_an_earlier_release_has_an_accurate_int8_gradient(tmp_path):
 def test_an_early_spike_can_be_rolled_back():
     spike = commit_losses([2.0] * 49 + [9.0] * 3, step_seconds=10.0).loss_spike
     assert "rolls it back" in spike.describe()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the terms of the gradient cancel")
+def test_similar_tokens_give_accurate_query_and_key_gradients_in_int8(tmp_path):
+    job = resolve_case(tmp_path, "qwen2", "large_logits", "int8", step_count=1)
+    (errors,) = measure_errors(job, tmp_path)
+    assert max(errors.values()) < 0.5

@@ -1,5 +1,7 @@
 """A job from given weights stops at its first update if its gradient is rounding error."""
 
+from statistics import median
+
 import pytest
 
 from soapstone.jobs.resolve import resolve_job
@@ -38,10 +40,10 @@ def test_the_first_update_after_a_skipped_step_is_probed(tmp_path):
         run_reference(job)
 
 
-def test_a_query_gradient_that_cancels_stops_an_int8_job(tmp_path):
+def test_noise_in_a_few_query_and_key_matrices_stops_no_job(tmp_path):
     job = resolve_case(tmp_path, "qwen2", "large_logits", "int8", step_count=1)
-    with pytest.raises(GradientOverflowError, match=r"attention\.(key|query)\.weight by"):
-        run_reference(job)
+    (errors,) = measure_errors(job, tmp_path)
+    assert median(errors.values()) < 0.05
 
 
 @pytest.mark.parametrize("strategy", ["data", "pipeline", "tensor", "random"])

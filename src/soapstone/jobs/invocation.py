@@ -118,9 +118,10 @@ def list_unrecorded_overrides(invocation: Invocation, file: JobFile, origin: Job
     new = list_settings(file, file.resources.build_resources(), **training)
     old["data.document_attention"] = origin.document_attention
     new["data.document_attention"] = file.data.document_attention
-    if not (origin.mixture and origin.mixture.phases):  # Phases replace the job's batch size.
+    old_keys = *old_hashes, *origin.invocation.kept_overrides, *origin.invocation.overrides
+    if not any(key.strip().startswith("phases") for key in old_keys):  # Phases set the batch size.
         old["training.global_batch_size"] = origin.global_batch_size
-        new["training.global_batch_size"] = file.list_phases()[0].global_batch_size
+        new["training.global_batch_size"] = file.training.global_batch_size
     if _is_implied_location(origin.checkpoint.backup_url, file.checkpoint.backup_url):
         old[_BACKUP_KEY] = new[_BACKUP_KEY] = file.checkpoint.backup_url
         if file.checkpoint.backup_url is None:

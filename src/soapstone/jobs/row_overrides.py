@@ -29,7 +29,8 @@ def iterate_row_identities(values: Mapping[str, Any]) -> Iterator[tuple[str, obj
 def follow_rows(source: Invocation, hashes: Mapping[str, str], stated: Sequence[str]) -> Invocation:
     """Return `source` with the row indices of the job file that has `hashes`.
 
-    Overrides of removed rows are dropped. `stated` has the keys that the command sets.
+    Overrides of removed rows are dropped. An ambiguous one raises InputError, unless the keys that
+    the command has `stated` include one of its array.
     """
     keys = set(map(get_override_key, (*source.kept_overrides, *source.overrides)))
 
@@ -40,22 +41,18 @@ def follow_rows(source: Invocation, hashes: Mapping[str, str], stated: Sequence[
         if source.file_hashes.get(array) == hashes.get(array):
             return text
         old, new = (_list_rows(array, item) for item in (source.file_hashes, hashes))
-        index = int(match[2])
-        if index >= len(old):
-            return None
-        if old[index] in new:
-            return f"{array}[{new.index(old[index])}]{match[3]}"
-        is_edited_row = len(old) == len(new) and new[index] not in old
-        return text if is_edited_row else None
-
-    for match in filter(None, map(_ROW_KEY.fullmatch, sorted(keys))):
-        is_unrecorded = not _list_rows(match[1], source.file_hashes)
-        is_stated = any(key.startswith(match[1]) for key in stated)
-        if is_unrecorded and not is_stated and move_row(match[0]) is None:
+        indices = _match_rows(old, new, has_names=array != "phases")
+        is_stated = any(key.startswith(array) for key in stated)
+        if int(match[2]) not in indices and text in keys and not is_stated:
             raise InputError(
-                f"--resume-from: the job had --set {match[0]}, and the job file's {match[1]} have "
+                f"--resume-from: the job had --set {text}, and the job file's {array} have "
                 "changed since; pass that --set again, for the row that it is meant for"
             )
+        index = indices.get(int(match[2]))
+        return None if index is None else f"{array}[{index}]{match[3]}"
+
+    for key in sorted(keys):
+        move_row(key)
     moved = ((move_row(key), value) for key, value in source.file_hashes.items())
     return replace(
         source,
@@ -63,6 +60,23 @@ def follow_rows(source: Invocation, hashes: Mapping[str, str], stated: Sequence[
         kept_overrides=tuple(filter(None, map(move_row, source.kept_overrides))),
         file_hashes={key: value for key, value in moved if key},
     )
+
+
+def _match_rows(
+    old: list[str | None], new: list[str | None], has_names: bool
+) -> dict[int, int | None]:
+    """Return the new index of each old row, or None for a removed one. Omit ambiguous rows.
+
+    A phase's first step can be edited, even to that of another phase.
+    """
+    indices = {index: new.index(row) if row in new else None for index, row in enumerate(old)}
+    if set(old) <= set(new) or set(new) <= set(old):
+        return indices
+    if len(old) == len(new) and all(other in (None, index) for index, other in indices.items()):
+        return {index: index for index in indices}
+    return {
+        n: other for n, other in indices.items() if other == n or (has_names and other is not None)
+    }
 
 
 def _list_rows(array: str, hashes: Mapping[str, str]) -> list[str | None]:

@@ -30,9 +30,8 @@ from soapstone.spec.job import Job
 from soapstone.spec.metrics import OptimizerScalars
 from soapstone.spec.precision import Precision
 
-MAX_CHANGE = 0.8
 MAX_MEDIAN_CHANGE = 0.4
-"""The limits of `compute_changes`. Two gradients that are half rounding error reach 1."""
+"""The limit of `compute_changes`. Single matrices of a healthy job can exceed 1 for a while."""
 
 _EMBEDDING_FACTORS = (1 + 2.0**-7, 1 - 2.0**-7)
 _FIXED_POINT_MARGIN = 4
@@ -101,21 +100,17 @@ def check_rounding_noise(
     scale: StepScale,
     compute_gradients: Callable[[int, StepScale], StepTotals],
 ) -> None:
-    """Raise GradientOverflowError if two probes show that a gradient from `scale` is noise."""
-    changes: dict[Parameter, float] = {}
+    """Raise GradientOverflowError if two probes show that the gradient at `scale` is noise."""
+    change = math.inf
     for factor in _EMBEDDING_FACTORS:
         totals = compute_gradients(step, scale._replace(embedding_factor=factor))
         if totals.has_overflow:
             return
-        measured = compute_changes(job, graph, scale.exponent, totals)
-        changes = {p: min(change, changes.get(p, change)) for p, change in measured.items()}
-        worst = max(changes, key=changes.__getitem__)
-        median_change = median(changes.values())
-        if changes[worst] <= MAX_CHANGE and median_change <= MAX_MEDIAN_CHANGE:
+        change = min(change, median(compute_changes(job, graph, scale.exponent, totals).values()))
+        if change <= MAX_MEDIAN_CHANGE:
             return
     raise GradientOverflowError(
         f"step {step}: in training.precision = {job.precision}, a different rounding changes the "
-        f"gradient of {worst.name} by {changes[worst]:.0%}, and that of the median matrix by "
-        f"{median_change:.0%} (limits: {MAX_CHANGE:.0%} and {MAX_MEDIAN_CHANGE:.0%}), so these "
+        f"gradient of the median matrix by {change:.0%} (limit: {MAX_MEDIAN_CHANGE:.0%}), so these "
         "weights would train on rounding errors. Use a higher training.precision"
     )
