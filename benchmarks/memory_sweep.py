@@ -1,14 +1,15 @@
 """Checks that no node exceeds its predicted memory, over a seeded sweep of what nodes also do.
 
 Run from the repository root: python -m benchmarks.memory_sweep [--cases N] [--first-seed S]
-A case draws document lengths, an expert count, a precision, the writers of one store, backups, a
-recovery and an earlier job. Each host is a `soapstone node` command of its own. `reported` is the
-job's `peak_memory_bytes`. `sampled` is the largest sum of the proportional anonymous memory of one
-node's processes, which is read from outside and counts each page once.
+A case draws document lengths, an expert count, a precision, the writers of one store, backups, S3,
+a resume, a recovery and an earlier job. Each host is a `soapstone node` command of its own.
+`reported` is the job's `peak_memory_bytes`. `sampled` is the largest sum of the proportional
+anonymous memory of one node's processes, which is read from outside.
 """
 
 import argparse
 import json
+import logging
 import os
 import secrets
 import signal
@@ -23,12 +24,14 @@ from random import Random
 
 import numpy as np
 import psutil
+import pytest
 
 from benchmarks.memory_prediction import draw_config
 from benchmarks.node_memory import measure_processes
 from soapstone.client import Client
 from soapstone.spec.errors import SoapstoneError
 from tests.support.commands import BackgroundCommand, run_command, wait_until, write_job_file
+from tests.support.s3 import serve_s3
 
 STEP_COUNT = 8
 TOKEN_COUNT = 1 << 22
@@ -60,11 +63,14 @@ def draw_case(seed: int) -> dict:
         "has_recovery": random.random() < 0.5,
         "has_earlier_job": random.random() < 0.5,
         "is_deep": family in ("llama", "qwen2") and random.random() < 0.4,
+        "is_resumed": random.random() < 0.3,
+        "uses_s3": random.random() < 0.3,
     }
 
 
-def write_case(directory: Path, seed: int, case: dict) -> Path:
+def write_case(directory: Path, seed: int, case: dict, s3) -> Path:
     """Write the job of `case`, with a corpus of unindexed documents of one length."""
+    root = f"{s3.url}/{directory.name}" if case["uses_s3"] else directory
     config = draw_config(Random(seed), case["family"], 256)
     if count := case["experts"]:
         config |= {EXPERT_KEYS[case["family"]]: count, "num_hidden_layers": 2}
@@ -75,7 +81,7 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
     length = case["document_tokens"]
     checkpoint = {"snapshot_every": case["snapshot_every"]}
     if case["has_backups"]:
-        checkpoint |= {"backup_url": str(directory / "backups"), "backup_every": 2}
+        checkpoint |= {"backup_url": f"{root}/backups", "backup_every": 2}
     node_count = sum(case["hosts"])
     path = write_job_file(
         directory,
@@ -83,6 +89,7 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
         config=config,
         steps=STEP_COUNT,
         data={
+            "paths": [f"{root}/tokens.bin"],
             "sequence_length": 64,
             "eos_token_id": EOS_TOKEN_ID,
             "packing": "document" if length else "concatenate",
@@ -101,6 +108,8 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
     if length:  # The first documents are long enough for samples.
         tokens[:4096:300] = tokens[4096::length] = EOS_TOKEN_ID
     tokens.tofile(directory / "tokens.bin")
+    if case["uses_s3"]:
+        s3.filesystem.put_file(str(directory / "tokens.bin"), f"{root}/tokens.bin")
     return path
 
 
@@ -133,10 +142,18 @@ class SweepCluster:
             for agent in (host.children() if count > 1 else [host])
         ]
 
-    def submit_job(self, path: Path, strategy: str) -> str:
+    def submit_job(self, path: Path, strategy: str, *options: object) -> str:
         """Return the id of the new job."""
-        arguments = ("submit", path, "--strategy", strategy)
+        arguments = ("submit", path, "--strategy", strategy, *options)
         return run_command(*arguments, environment=self._environment).stdout.strip()
+
+    def write_origin(self, path: Path, strategy: str) -> tuple[object, ...]:
+        """Back up the job's first step, and return the options that resume from that backup."""
+        root = self._directory / "origin"
+        settings = ("--set", "steps=1", "--set", f"checkpoint.backup_url={root}")
+        backup_path = root / self.submit_job(path, strategy, *settings) / "step-1"
+        wait_until(backup_path.exists)
+        return "--resume-from", backup_path
 
     def _count_nodes(self) -> int:
         with suppress(SoapstoneError):
@@ -155,6 +172,9 @@ def run_case(seed: int, directory: Path, overrides: dict) -> dict:
     """Train case number `seed`, and return its settings with the memory figures in MiB."""
     case = draw_case(seed) | overrides
     with ExitStack() as stack:
+        monkeypatch = stack.enter_context(pytest.MonkeyPatch.context())
+        s3 = stack.enter_context(serve_s3(directory, monkeypatch))
+        monkeypatch.setenv("FSSPEC_S3_ENDPOINT_URL", s3.endpoint)
         cluster = SweepCluster(stack, directory, case)
         client = cluster.client
         if case["has_earlier_job"]:
@@ -165,10 +185,12 @@ def run_case(seed: int, directory: Path, overrides: dict) -> dict:
                 "strategy": "fsdp",
             }
             earlier_id = cluster.submit_job(
-                write_case(directory / "earlier", seed + 1, earlier), "fsdp"
+                write_case(directory / "earlier", seed + 1, earlier, s3), "fsdp"
             )
             wait_until(lambda: client.get_status(earlier_id).is_final)
-        job_id = cluster.submit_job(write_case(directory / "job", seed, case), case["strategy"])
+        path = write_case(directory / "job", seed, case, s3)
+        options = cluster.write_origin(path, case["strategy"]) if case["is_resumed"] else ()
+        job_id = cluster.submit_job(path, case["strategy"], *options)
         predicted_bytes = 0
         peak: Counter[str] = Counter()
         is_kill_due = case["has_recovery"]
@@ -198,6 +220,7 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=100, help="tuning used seeds below 100")
     parser.add_argument("--set", type=json.loads, default={}, help="settings of all cases, as JSON")
     arguments = parser.parse_args()
+    logging.getLogger("werkzeug").setLevel(logging.ERROR)
     margins = []
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.cases):
         with tempfile.TemporaryDirectory() as directory:

@@ -33,6 +33,7 @@ were neither planned nor measured.
 | Recovery | 2% | A second copy of the program and the mesh, which a kept worker has until its next collection |
 | int8 | 16 MiB | None |
 | Checks of redo logs | None | One more replayer. The zygote forks it. |
+| Reads from a URL | None | 48 MiB: the client of S3 takes 31 MiB, and 16 MiB more to read a block |
 | Backups | None | [One writer](bugs/backup-exceeds-memory.md) |
 
 The meter counts anonymous pages only, since Linux can evict the others. Reading the worker's proportional size would be exact, but walks its page tables on the agent's

@@ -13,6 +13,9 @@ A new controller also suspected all steps of the node. It now leaves out those u
 was stored only every ten minutes, so a short allocation left none. It is now also stored whenever no job is active, as before a requeue
 (`test_the_clean_times_are_stored_once_no_job_runs`).
 
+The script's own job computes so little that no node passes 90 checks, so all its steps are suspect, and it needs six allocations. With 384 times the tokens in a step, the
+verification began at step 101 of 276, and named the wrong step within the script's four.
+
 **Cost.** No save is deleted until the recomputation has ended and no step is suspect.
 
 **Test.** `test_the_progress_of_a_verification_is_saved_and_no_earlier_save_is_deleted` in `tests/local/test_saves.py`, and

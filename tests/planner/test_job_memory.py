@@ -11,6 +11,7 @@ from soapstone.program.shards import MAX_TILE_COUNT, TokenBudget, list_tiles
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from soapstone.spec.plan import Split
+from tests.support.jobs import build_tiny_job
 from tests.support.planning import describe_cluster, describe_job
 
 
@@ -35,6 +36,14 @@ def test_the_writer_of_backups_is_planned(url, mebibytes):
     job = describe_job(64, 1)
     backed_up_job = replace(job, checkpoint=Checkpoint(backup_url=url))
     assert predict_memory(backed_up_job) - predict_memory(job) >= mebibytes << 20
+
+
+def test_the_client_that_reads_a_corpus_from_s3_is_planned(tmp_path):
+    job = build_tiny_job(tmp_path)
+    (item,) = job.data.files
+    item = replace(item, file=replace(item.file, url="s3://corpus/tokens.bin"))
+    remote_job = replace(job, data=replace(job.data, files=(item,)))
+    assert predict_memory(remote_job) - predict_memory(job) >= 48 << 20
 
 
 def test_the_step_that_keep_every_always_keeps_is_planned():

@@ -21,7 +21,11 @@ from soapstone.planner.cost import durability, rates
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.structure import GraphStructure
 from soapstone.planner.memory.backups import estimate_upload_bytes, estimate_writer_bytes
-from soapstone.planner.memory.batches import estimate_phase_bytes, estimate_step_bytes
+from soapstone.planner.memory.batches import (
+    estimate_client_bytes,
+    estimate_phase_bytes,
+    estimate_step_bytes,
+)
 from soapstone.planner.workload import check_sample_length
 from soapstone.program.arena_layout import (
     RECEIVE_BUFFER_COUNT,
@@ -87,6 +91,7 @@ class Problem:
             + sum(table.size_bytes for table in list_rotary_tables(self.graph.operators))
             + estimate_step_bytes(self.job, self.largest_step)
             + estimate_phase_bytes(self.job)
+            + estimate_client_bytes(self.job)
             + self._estimate_backup_bytes()
         )
 
