@@ -20,14 +20,25 @@ def build_report(**fields):
 @pytest.mark.parametrize(
     ("work", "cpu", "expected_factors"),
     [
-        (StepWork(2.0, 20.0, preempted_seconds=1.8, background_seconds=0.6), 0.4, [10]),
+        (StepWork(2.0, 20.0, preempted_seconds=1.8, background_seconds=0.6), 0.7, [10]),
         (StepWork(2.0, 50.0, preempted_seconds=1.5, background_seconds=1.5), 1.0, []),
         (StepWork(2.0, 20.0), 0.1, [10]),
         (StepWork(0.5, 5.0), 0.1, []),
         (StepWork(1.0, 100.0), 0.1, []),
-        (StepWork(idle_cpu_share=0.1), 0.1, [10]),
+        (StepWork(idle_cpu_share=0.1), 0.5, [10]),
+        (StepWork(), 0.1, [10]),
+        (StepWork(idle_cpu_share=0.1), 1.0, []),
     ],
-    ids=["preempted", "traffic", "slow cores", "small tasks", "recovered", "no share"],
+    ids=[
+        "preempted",
+        "traffic",
+        "slow cores",
+        "small tasks",
+        "recovered",
+        "no share",
+        "no probe yet",
+        "never had a share",
+    ],
 )
 def test_the_delay_of_a_cpu(work, cpu, expected_factors):
     reports = dict.fromkeys(NODES, build_report()) | {"node2": build_report(work=work)}

@@ -44,3 +44,15 @@ def find_first_lasting_step(part, factors, healthy_seconds):
 )
 def test_the_first_step_of_a_lasting_delay(part, factors, healthy_seconds, expected_step):
     assert find_first_lasting_step(part, factors, healthy_seconds) == expected_step
+
+
+def test_bursts_of_load_on_every_node_cause_ever_fewer_trials():
+    detector = StragglerDetector()
+    trial_times = []
+    for now in range(3600):
+        name = f"node{len(trial_times)}"
+        delay = Delay(name, Part.CPU, 10, 0.9, "", is_certain=False, is_severe=True)
+        if detector.add_step([delay] * (now % 20 < 3), 1.0, [name], now)[0]:
+            detector.record_eviction(delay)
+            trial_times.append(now)
+    assert trial_times == [2, 22, 42, 182, 442, 942, 1922]

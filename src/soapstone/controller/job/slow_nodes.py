@@ -4,7 +4,7 @@ A worker is left out only if the planner finds a faster plan without it. A node 
 copies needs no new plan.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 from statistics import median_low
 
@@ -19,7 +19,11 @@ from soapstone.controller.nodes.speeds import MIN_RETRY_SECONDS
 from soapstone.controller.records.specification import SpecificationCache
 from soapstone.controller.stragglers.adaptation import MIN_RELATIVE_GAIN
 from soapstone.controller.stragglers.delays import MIN_DELAY_FRACTION
-from soapstone.controller.stragglers.detector import Straggler, StragglerDetector
+from soapstone.controller.stragglers.detector import (
+    MIN_SLOW_STEP_COUNT,
+    Straggler,
+    StragglerDetector,
+)
 from soapstone.protocol.speed import Speed
 
 MAX_WAIT_FRACTION = 0.95
@@ -102,27 +106,35 @@ class SlowNodePolicy:
     def _estimate_running_seconds(self, run: Run, repair: PlanOutline) -> float:
         """Return the step time with the compared workers, on the scale of `repair.step_seconds`.
 
-        If like nodes replace them, the measured delay is the gain, whatever the simulation says.
+        It is the simulated one, or the healthy one plus the measured delay if that is longer.
         """
         compared = self._compared
         usual_seconds = self._detector.meter.usual_step_seconds or inf
-        measured_seconds = max(item.step_seconds for item in compared)
+        simulated_seconds = repair.running_step_seconds or 0.0
         wait_fraction = min(MAX_WAIT_FRACTION, max(item.wait_fraction for item in compared))
-        seconds = (repair.running_step_seconds or 0.0) / (1 - wait_fraction)
+        seconds = simulated_seconds / (1 - wait_fraction)
         if any(item.delay.speed != Speed() for item in compared):
             # A simulation can overrate a slow link, so the measured steps limit the gain.
+            measured_seconds = max(item.max_step_seconds for item in compared)
             seconds = min(seconds, measured_seconds * max(1, repair.step_seconds / usual_seconds))
+        mean_seconds = compared[0].mean_step_seconds
+        delay_seconds = min(compared[0].mean_delay_seconds, mean_seconds - usual_seconds)
+        fraction = min(MAX_WAIT_FRACTION, max(wait_fraction, delay_seconds / mean_seconds))
+        return max(seconds, self._estimate_healthy_seconds(run, repair) / (1 - fraction))
+
+    def _estimate_healthy_seconds(self, run: Run, repair: PlanOutline) -> float:
+        """Return the step time of `run` without delays, on the scale of `repair.step_seconds`."""
         known = self._context.membership.known
+
+        def sum_gflops(names: Iterable[str]) -> float:
+            return sum(known[name].cores * known[name].gflops_per_core for name in names)
+
         old_names, new_names = set(run.outline.nodes), set(repair.nodes)
-        old_gflops, new_gflops = (
-            sum(node.cores * node.gflops_per_core for node in map(known.__getitem__, names))
-            for names in (old_names - new_names, new_names - old_names)
-        )
-        if len(new_names) < len(old_names) or new_gflops < MIN_SPARE_SPEED_RATIO * old_gflops:
-            return seconds
-        delay_seconds = min(compared[0].delay.seconds, measured_seconds - usual_seconds)
-        fraction = min(MAX_WAIT_FRACTION, max(wait_fraction, delay_seconds / measured_seconds))
-        return max(seconds, repair.step_seconds / (1 - fraction))
+        min_gflops = MIN_SPARE_SPEED_RATIO * sum_gflops(old_names - new_names)
+        if len(new_names) >= len(old_names) and sum_gflops(new_names - old_names) >= min_gflops:
+            return repair.step_seconds
+        seconds = repair.step_seconds * sum_gflops(new_names) / sum_gflops(old_names)
+        return min(seconds, repair.running_step_seconds or 0.0)
 
     def _select_stragglers(self, run: Run, stragglers: Sequence[Straggler]) -> list[Straggler]:
         """Return one straggler for each node that can be left out, and one end of each link.
@@ -174,7 +186,8 @@ class SlowNodePolicy:
     def _avoid_node(self, run: Run, straggler: Straggler) -> bool:
         """Avoid the node of `straggler` if possible, for so long that its next try costs little."""
         delay = straggler.delay
-        cost_seconds = straggler.lost_seconds + run.restart_seconds
+        step_count = min(straggler.step_count, MIN_SLOW_STEP_COUNT)
+        cost_seconds = step_count * straggler.mean_delay_seconds + run.restart_seconds
         seconds = max(MIN_RETRY_SECONDS, cost_seconds / MIN_DELAY_FRACTION)
         if not self._avoidance.add_slow_node(delay, seconds):
             return False

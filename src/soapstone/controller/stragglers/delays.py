@@ -33,11 +33,6 @@ SEVERE_STEP_FACTOR = 1.5
 A part that is ten times slower can seem half as slow, since its timing includes other work.
 """
 
-MAX_PREEMPTED_SPEED = 0.5
-"""A speed excuses as much preemption as the step's traffic can have caused. Below this one, the
-traffic has been preempted too, so the rate by the clock counts.
-"""
-
 PROFILE_LINK_FRACTION = 0.5
 """A healthy link carries a copy at no less than this fraction of the rate measured at join."""
 
@@ -218,40 +213,53 @@ class DelayMeter:
     ) -> dict[str, Delay]:
         """Return the workers with slow CPUs.
 
-        `speeds` lag behind a recovery, and a step's rates can be lower bounds, so both count.
+        `speeds` lag behind a recovery, and a step's rates can be lower bounds, so both count. They
+        excuse as much preemption as traffic can have caused, but beyond that the clock counts.
         """
         works = {
             name: NodeWork.sum_steps(nodes[name], step_seconds, [report.work])
             for name, report in reports.items()
             if report.work.gflop_per_core > 0 and report.work.busy_seconds > 0
         }
+        if not works:
+            return {}
         rates = {name: work.compute_rate() for name, work in works.items()}
+        shares = {name: work.cpu_seconds / work.busy_seconds for name, work in works.items()}
         has_peers = len(works) > 1
         usual_rate = median_high(rates.values()) if has_peers else self.usual_cpu_rate
-        usual_credit = median_low(map(_compute_credit, works.values())) if has_peers else 1.0
+        usual_share = median_high(shares.values())
+        min_share = MAX_STRAGGLER_SHARE * median_high(work.cpu_share for work in works.values())
+        # Small tasks, such as an embedding's, run below the cost model's rate on any node.
+        normal_seconds = median_low(work.busy_seconds for work in works.values()) / 2
         delays = {}
         for name, report in reports.items():
             cpu = speeds.get(name, Speed()).cpu
-            if name in works and usual_rate:
-                is_exact = not (has_peers or works[name].is_rate_hidden)
-                cpu = max(0.0 if is_exact else cpu, rates[name] / usual_rate)
-            factor, reference = 1 / cpu, "its usual speed"
-            if name in works and cpu < MAX_PREEMPTED_SPEED:
-                factor *= max(1.0, _compute_credit(works[name]) / usual_credit)
+            factor = 1.0
+            if (work := works.get(name)) is None:
+                if cpu > MAX_STRAGGLER_SHARE:
+                    continue
+                # A worker that has lost its share still updates its chunks.
+                factor = usual_share / (report.work.idle_cpu_share or usual_share)
+            elif usual_rate and has_peers:
+                cpu = max(cpu, rates[name] / usual_rate)
+                factor = usual_share / shares[name] if work.cpu_share < min_share else 1.0
+            elif usual_rate and not work.is_rate_hidden:
+                cpu = rates[name] / usual_rate
+                factor = 1 / shares[name] if cpu < MAX_STRAGGLER_SHARE else 1.0
+            is_preempted = factor > 1
+            factor, reference = max(factor, 1 / cpu), "its usual speed"
             if is_outpaced := spare_gflops > MIN_SLOWDOWN_FACTOR * nodes[name].gflops_per_core:
                 factor *= spare_gflops / nodes[name].gflops_per_core
                 reference = "the idle nodes' speed"
             if factor > MIN_SLOWDOWN_FACTOR:
-                if name in works:
-                    seconds = min(step_seconds, _compute_cpu_excess(name, works, factor))
-                else:  # A worker that has lost its share still updates its chunks.
-                    seconds = step_seconds * (report.work.idle_cpu_share is not None)
+                seconds = work.busy_seconds if work else step_seconds
+                seconds -= max(seconds / factor, 0.0 if is_preempted else normal_seconds)
                 description = f"the CPU of {name} computes at {1 / factor:.0%} of {reference}"
-                is_certain = has_peers or is_outpaced or name not in works
-                delay = Delay(name, Part.CPU, factor, seconds, description, speed=Speed(cpu))
-                delays[name] = delay._replace(is_certain=is_certain)
-            elif name in works and not has_peers:
-                self._baselines[Part.CPU].append(_Timing(works[name].cpu_share, rates[name]))
+                delay = Delay(name, Part.CPU, factor, min(seconds, step_seconds), description)
+                is_certain = has_peers or is_outpaced or work is None
+                delays[name] = delay._replace(speed=Speed(cpu), is_certain=is_certain)
+            elif work and not has_peers:
+                self._baselines[Part.CPU].append(_Timing(work.cpu_share, rates[name]))
         return delays
 
     def _measure_transfers(
@@ -300,25 +308,6 @@ class DelayMeter:
                 peers,
                 is_certain=has_peers and not others,
             )
-
-
-def _compute_credit(work: NodeWork) -> float:
-    """Return the factor by which `compute_rate` exceeds the rate by the clock."""
-    return work.cpu_share * work.busy_seconds / work.cpu_seconds
-
-
-def _compute_cpu_excess(name: str, works: Mapping[str, NodeWork], factor: float) -> float:
-    """Return the time that worker `name` has lost by computing `factor` times too slowly.
-
-    Small tasks, such as an embedding's, run below the cost model's rate on any node. So unless the
-    worker is preempted, only time beyond half of the median worker's counts.
-    """
-    work = works[name]
-    expected_seconds = work.busy_seconds / factor
-    if work.cpu_share >= MAX_STRAGGLER_SHARE * median_high(w.cpu_share for w in works.values()):
-        median_seconds = median_low(other.busy_seconds for other in works.values())
-        expected_seconds = max(expected_seconds, median_seconds / 2)
-    return max(0.0, work.busy_seconds - expected_seconds)
 
 
 def _compute_commit_wait(reports: Iterable[StepStored], step_seconds: float) -> float:

@@ -19,21 +19,25 @@ MIN_LOST_SECONDS = 1.5
 MIN_SLOW_SECONDS = 20.0
 """The duration of the steps after which a milder or an intermittent delay lasts."""
 
+MAX_TRIAL_COUNT = 3
+"""So many trials within minutes show a disturbance that comes and goes on all nodes."""
+
 MAX_NORMAL_STEP_COUNT = 1
 """More consecutive steps without the delay end its episode."""
 
 
 class Straggler(NamedTuple):
-    """A lasting `delay`, as in the last of `step_count` steps. A recent one took `step_seconds`.
+    """A `delay` that has lasted for `step_count` steps.
 
-    The delay has cost `lost_seconds` in all. `wait_fraction` is the part of a step that it costs
+    The other fields are of the last few. `wait_fraction` is the part of a step that the delay costs
     beyond its simulated `speed`.
     """
 
     delay: Delay
     step_count: int
-    step_seconds: float
-    lost_seconds: float
+    mean_step_seconds: float
+    max_step_seconds: float
+    mean_delay_seconds: float
     wait_fraction: float
 
 
@@ -44,7 +48,6 @@ class _Episode:
         self.normal_count = 0
         self._step_count = 0
         self._seconds = 0.0
-        self._lost_seconds = 0.0
         self._severe_count = 0
         self._recent: deque[tuple[Delay, float]] = deque(maxlen=MIN_SLOW_STEP_COUNT)
 
@@ -57,7 +60,6 @@ class _Episode:
         self.normal_count = 0
         self._step_count += 1
         self._seconds += step_seconds
-        self._lost_seconds += delay.seconds
         self._recent.append((delay, step_seconds))
         severe_seconds = self._severe_count * median_low(item.seconds for item, _ in self._recent)
         is_lasting = self._severe_count >= MIN_SLOW_STEP_COUNT and severe_seconds > MIN_LOST_SECONDS
@@ -67,11 +69,14 @@ class _Episode:
         if not is_lasting:
             return None
         mean_seconds = fmean(seconds for _, seconds in self._recent)
-        max_seconds = max(seconds for _, seconds in self._recent)
-        wait_seconds = fmean(item.wait_seconds for item, _ in self._recent)
-        lost_seconds = min(self._lost_seconds, MIN_SLOW_STEP_COUNT * delay.seconds)
-        fraction = wait_seconds / mean_seconds
-        return Straggler(delay, self._step_count, max_seconds, lost_seconds, fraction)
+        return Straggler(
+            delay,
+            self._step_count,
+            mean_seconds,
+            max_step_seconds=max(seconds for _, seconds in self._recent),
+            mean_delay_seconds=fmean(item.seconds for item, _ in self._recent),
+            wait_fraction=fmean(item.wait_seconds for item, _ in self._recent) / mean_seconds,
+        )
 
 
 class _Trial(NamedTuple):
@@ -91,7 +96,7 @@ class StragglerDetector:
         self._episodes: dict[tuple[str, Part], _Episode] = {}
         self._trials: dict[Part, _Trial] = {}
         self._last_names: dict[Part, frozenset[str]] = {}
-        self._backoffs: dict[Part, tuple[float, int]] = {}  # Its end, and the failure count.
+        self._backoffs: dict[Part, tuple[float, int]] = {}  # Its end, and the trial count.
 
     def select_meter(self, key: object) -> DelayMeter:
         """Return the `meter`, which is new if `key` has changed: the timings then differ."""
@@ -134,6 +139,7 @@ class StragglerDetector:
                 self._trials[part] = trial._replace(normal_count=trial.normal_count + 1)
                 if trial.normal_count + 1 >= MIN_SLOW_STEP_COUNT:
                     del self._trials[part]
+                    self._count_trial(part, now, has_failed=False)
         return stragglers, healthy_names
 
     def record_eviction(self, delay: Delay) -> None:
@@ -152,8 +158,21 @@ class StragglerDetector:
         names = self._last_names[part] = self._trials.pop(part).next_names
         remaining = [s for s in stragglers if s.delay.part is not part or s.delay.name in names]
         if all(straggler.delay.part is not part for straggler in remaining):
-            count = self._backoffs.get(part, (now, 0))[1]
-            seconds = MIN_RETRY_SECONDS * 2 ** min(count, MAX_RETRY_DOUBLINGS)
-            self._backoffs[part] = (now + seconds, count + 1)
+            self._count_trial(part, now, has_failed=True)
             self.meter.clear_baseline(part)
         return remaining
+
+    def _count_trial(self, part: Part, now: float, has_failed: bool) -> None:
+        """Suspend the trials of `part` after a failed one, or if they are frequent."""
+        ends_at, count = self._backoffs.get(part, (now, 0))
+        if now - ends_at > 4 * _compute_backoff_seconds(count):
+            count = 0
+        count = max(count + 1, MAX_TRIAL_COUNT * has_failed)
+        seconds = _compute_backoff_seconds(count) * (count >= MAX_TRIAL_COUNT)
+        self._backoffs[part] = (now + seconds, count)
+
+
+def _compute_backoff_seconds(trial_count: int) -> float:
+    return MIN_RETRY_SECONDS * 2.0 ** min(
+        max(0, trial_count - MAX_TRIAL_COUNT), MAX_RETRY_DOUBLINGS
+    )
