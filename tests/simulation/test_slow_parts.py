@@ -1,10 +1,12 @@
 """Whichever part of a node is slow, a job soon runs as on healthy nodes, and no other is blamed."""
 
+from itertools import chain, repeat
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.stragglers.delays import Part
 from tests.support.simulation import training
 from tests.support.simulation.slow_parts import SlowPartModel
@@ -151,3 +153,14 @@ def test_the_restart_loads_no_chunk_from_the_slow_node(monkeypatch, name):
     _, run = model.run_steps(MAX_SLOW_STEP_COUNT + 1)[-1]
     holders = [shard.holders for source in run._start.sources for shard in source.shards]
     assert {names.index(name) for names in holders if name in names} == {1}
+
+
+def test_a_period_of_avoidance_may_end_between_two_readings_of_the_clock(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 3)
+    model.start_job()
+    avoidance = model.machine.policy.avoidance
+    avoidance.add_fault(Fault("system", "simulated", ("node1",)), 0.0)
+    now = model.world.queue.now
+    times = chain([now], repeat(now + 1000))
+    monkeypatch.setattr(model.machine.context.environment, "get_time", lambda: next(times))
+    assert avoidance.list_avoided() == ["node1"]

@@ -46,16 +46,12 @@ class Avoidance:
         Slow disks and links are used again while the copies need their hosts or racks.
         """
         names = self._list_blamed()
-        holders = set(self.list_avoided_holders())
+        holders = set(self._select_holders(names))
         return [n for n in names if n in holders or self._slow_nodes[n].part in WORKER_PARTS]
 
     def list_avoided_holders(self) -> list[str]:
         """Return the nodes to store no copies on, without the slow ones that the copies need."""
-        names = self._list_blamed()
-        slow_names = self._slow_nodes.keys() - self.unlinked_names
-        if slow_names.isdisjoint(names) or self._keeps_redundancy(names):
-            return names
-        return [name for name in names if name not in slow_names]
+        return self._select_holders(self._list_blamed())
 
     def describe_slow_nodes(self) -> str | None:
         """Return which nodes the job leaves out for a slow part, if any."""
@@ -188,6 +184,12 @@ class Avoidance:
         blamed = (name for name, ends_at in periods if now < ends_at)
         short_names = self._context.disks.list_avoided_nodes(self._context.job_id)
         return list(dict.fromkeys((*self.unlinked_names, *blamed, *short_names)))
+
+    def _select_holders(self, names: list[str]) -> list[str]:
+        slow_names = self._slow_nodes.keys() - self.unlinked_names
+        if slow_names.isdisjoint(names) or self._keeps_redundancy(names):
+            return names
+        return [name for name in names if name not in slow_names]
 
     def _keeps_redundancy(self, omitted_names: Collection[str]) -> bool:
         """Return whether copies span as many hosts and racks without `omitted_names`."""

@@ -127,7 +127,9 @@ class SlowNodePolicy:
         known = self._context.membership.known
 
         def sum_gflops(names: Iterable[str]) -> float:
-            return sum(known[name].cores * known[name].gflops_per_core for name in names)
+            return sum(
+                known[name].cores * known[name].gflops_per_core for name in known.keys() & names
+            )
 
         old_names, new_names = set(run.outline.nodes), set(repair.nodes)
         min_gflops = MIN_SPARE_SPEED_RATIO * sum_gflops(old_names - new_names)
@@ -203,9 +205,9 @@ class SlowNodePolicy:
     def _list_spares(self, run: Run) -> list[str]:
         """Return the granted and the idle nodes that the job neither avoids nor computes on."""
         membership = self._context.membership
-        names = (node.name for node in membership.list_usable())
+        names = {node.name for node in membership.list_usable()}
         idle_names = {name for name in names if membership.members[name].heartbeat.worker is None}
-        free_names = idle_names | self._view.grant.available
+        free_names = idle_names | (names & self._view.grant.available)
         return sorted(free_names.difference(self._avoidance.list_avoided(), run.outline.nodes))
 
     def _get_min_nodes(self) -> int:
