@@ -18,7 +18,8 @@ The first design kept every set that had been appended since the last release, a
 | Propose only sets that have a present quorum | It fixes both scripts. But the new members can fail between the proposal and its release. |
 | Withdraw any unreleased set | Unsafe. A new term cannot know whether its predecessor released the proposal and wrote a state with that set alone, which a restore has removed from etcd. |
 | Also withdraw after a takeover without a rollback | It would let two stale members of the old set serve a hidden rollback, which widens the first limit of P2. |
-| Propose only what can be released, and withdraw only the term's own proposal (chosen) | A state is the pinned sets and at most one proposal. What remains needs a failover within the round trip of a proposal whose members die. |
+| Propose only what can be released, and withdraw only the term's own proposal (chosen) | A state is the pinned sets and at most one proposal. It left a wait after a failover within the round trip of a proposal whose members die. |
+| Also let a new term withdraw a proposal that the old set proves unreleased (chosen later) | The old members get a proposal only after the new set's quorum has it. If too few of them can have it for a release, it is withdrawn. Otherwise both sets had it, so the witnesses that died were the current ones. |
 
 A log's first set is pinned at once, since no earlier set leads past it. The sets of a transaction that can be released are not changed: each change moves the
 position, so a flapping selection would starve the release.
@@ -31,6 +32,9 @@ The breadth-first model of the log got the withdrawal, also of a proposal whose 
 | One proposal, one takeover with a restore, one lost disk | 71,281 | No violation |
 | Mutant: a term withdraws a set that it has found | 246,420 | A released write is lost, after two restores |
 | Mutant: the old set is dropped before the release | 193,756 | A released write is lost |
+| A new term's withdrawal: two takeovers, with one or two restores | 61,028; 89,640 | No violation |
+| The same with three witnesses and one takeover; with a lost disk | 50,261; 33,476 | No violation |
+| Mutant: a new term withdraws without the old set's proof | 65,866 | A released write is lost, after an unmarked restore |
 
 The case of three witnesses and two restores had not ended after 14 minutes on shared cores. So no unchanged rule was searched exhaustively with two restores; only the schedules cover that.
 

@@ -60,10 +60,3 @@ def test_a_command_on_new_nodes_survives_the_return_of_an_earlier_cluster():
     cluster.take_over(has_stored_replicas=None)
     cluster.run_until(lambda: cluster.log.is_serving)
     assert cluster.store.entries["accounts"] == b"ada"
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the set may have been released")
-def test_a_failover_can_withdraw_a_proposed_witness_set(monkeypatch):
-    History(1, monkeypatch).run_events(
-        "nodes 3; drain 0 1 2; wait 3; start 3 4 5; wait_for_proposal; kill 3 4 5; failover; served"
-    )

@@ -31,7 +31,8 @@ HISTORIES = {
         f"{RELEASE}"
     ),
     "proposed_witnesses_fail": (
-        f"nodes 3; drain 0 1 2; wait 3; start 3 4 5; wait_for_proposal; kill 3 4 5; {RELEASE}"
+        "nodes 3; drain 0 1 2; wait 3; start 3 4 5; wait_for_proposal; kill 3 4 5; "
+        f"(wait 0|failover; served); {RELEASE}"
     ),
     "sigterm_beside_a_drained_host": (
         f"nodes 3; drain 2; wait 10; (slow 2 seconds=0.8|wait 0); terminate 0; wait_for_exit 0; "

@@ -274,7 +274,7 @@ class MetadataLog:
     def _release_transactions(self) -> bool:
         assert self.state is not None
         position = self.state.position
-        holder_ids = {key for key, confirmed in self._confirmed.items() if confirmed >= position}
+        holder_ids = self._list_holder_ids(position)
         if self.state.released == position or not quorum.may_release(self.state, holder_ids):
             return False
         self.state = replace(self.state, released=position)
@@ -286,6 +286,14 @@ class MetadataLog:
         self._unreleased_since = inf
         return True
 
+    def _list_holder_ids(self, position: Position) -> set[str]:
+        return {key for key, confirmed in self._confirmed.items() if confirmed >= position}
+
+    def _list_receivers(self, state: LogState) -> list[Peer]:
+        """Return the followers that may get `state` now."""
+        deferred_ids = quorum.list_deferred_ids(state, self._list_holder_ids(state.position))
+        return [peer for peer in self._followers if peer.status.replica_id not in deferred_ids]
+
     def _advance_followers(self) -> bool:
         """Bring the present and future witnesses up to date. Return whether any was behind."""
         assert self.state is not None
@@ -295,6 +303,7 @@ class MetadataLog:
         is_copying = False
         for peer in self._followers:
             self._replicator.check_deadline(peer, self.state)
+        for peer in self._list_receivers(self.state):
             is_copying |= self._replicator.synchronize(peer, self.state)
         return is_copying
 
@@ -393,7 +402,7 @@ class MetadataLog:
         if is_first:
             self._select_followers(write.state)
         self._unreleased_since = min(self._unreleased_since, self._get_time())
-        for peer in self._followers:
+        for peer in self._list_receivers(write.state):
             self._replicator.send_change(peer, write.previous, write.state, change)
 
     def _refuse_requests(self, requests: list[Request], values: dict[str, bytes | None]) -> None:

@@ -95,6 +95,27 @@ def may_release(state: LogState, replica_ids: Collection[str]) -> bool:
     )
 
 
+def is_unreleased_proposal(state: LogState, lacking_ids: Collection[str]) -> bool:
+    """Return whether the second of two sets was never released, since `lacking_ids` lack it."""
+    if len(state.witness_sets) != 2:
+        return False
+    members = state.witness_sets[0]
+    possible_ids = [item.replica_id for item in members if item.replica_id not in lacking_ids]
+    return not has_write_quorum(members, possible_ids, state.retired_ids)
+
+
+def list_deferred_ids(state: LogState, holder_ids: Collection[str]) -> set[str]:
+    """Return the members of earlier sets that get `state` only after a quorum of its newest set.
+
+    If that set fails first, they can thus prove to the next term that it was never released.
+    """
+    *old_sets, newest = state.witness_sets or ((),)
+    if not old_sets or has_write_quorum(newest, holder_ids, ()):
+        return set()
+    old_ids = {item.replica_id for members in old_sets for item in members}
+    return old_ids.difference(item.replica_id for item in newest)
+
+
 def may_take_over(state: LogState, fenced_ids: Collection[str]) -> bool:
     """Return whether `fenced_ids` suffice to continue from `state`, if nothing was rolled back."""
     return all(has_write_quorum(item, fenced_ids, state.retired_ids) for item in state.witness_sets)

@@ -118,8 +118,12 @@ class Takeover:
             states.insert(0, self._stored.head.state)
         self.best = quorum.select_highest(states) if states else None
         fenced_ids = {peer.status.replica_id for peer in fenced}
+        proposed = self.best
         has_quorum = self._has_quorum(fenced_ids, retired_ids)
-        self.awaited_witnesses = self._list_awaited(fenced_ids | retired_ids) if has_quorum else []
+        if not has_quorum and self._withdraw_proposal(fenced, retired_ids):
+            has_quorum = self._has_quorum(fenced_ids, retired_ids)
+        settled_ids = fenced_ids | retired_ids
+        self.awaited_witnesses = self._list_awaited(proposed, settled_ids) if has_quorum else []
         has_quorum &= not self.awaited_witnesses
         source = self.find_source()
         is_incomplete = self.best is None and self._stored.head.fault == "partial"
@@ -214,13 +218,31 @@ class Takeover:
             and (self.is_missing_released() or not quorum.may_restore(state, fenced_ids))
         )
 
-    def _list_awaited(self, settled_ids: set[str]) -> list[Witness]:
+    def _withdraw_proposal(self, fenced: list[Peer], retired_ids: set[str]) -> bool:
+        """Remove the set that the last term has proposed from `best`, if it was never released."""
+        if (best := self.best) is None or self.is_rollback:
+            return False
+        old_sets = best.witness_sets[:1]
+        lacking_ids = {
+            peer.status.replica_id
+            for peer in fenced
+            if (state := peer.status.state) and state.witness_sets == old_sets
+        }
+        all_retired_ids = (*best.retired_ids, *retired_ids)
+        if not quorum.is_unreleased_proposal(
+            replace(best, retired_ids=all_retired_ids), lacking_ids
+        ):
+            return False
+        self.best = replace(best, witness_sets=old_sets)
+        return True
+
+    def _list_awaited(self, state: LogState | None, settled_ids: set[str]) -> list[Witness]:
         """Those that have answered may all be stale, if their disks were rolled back too."""
         now = self._environment.get_time()
         self._wait_deadline = min(self._wait_deadline, now + self.wait_seconds)
-        if self.best is None or self.is_overriding or now >= self._wait_deadline:
+        if state is None or self.is_overriding or now >= self._wait_deadline:
             return []
-        return [w for w in quorum.list_witnesses(self.best) if w.replica_id not in settled_ids]
+        return [w for w in quorum.list_witnesses(state) if w.replica_id not in settled_ids]
 
     def _copy_replica(self, source: Peer) -> bool:
         """Restore the page that has arrived, and ask for the next. Return True after the last."""
