@@ -73,6 +73,7 @@ class Lab:
         processes = [psutil.Process(child.pid) for child in children if child.is_alive()]
         for process in processes:
             process.cpu_percent()
+        psutil.cpu_times_percent()
         try:
             yield
         except TimeoutError as error:
@@ -80,7 +81,8 @@ class Lab:
         percent, byte_count = max((p.cpu_percent(), p.memory_info().rss) for p in processes)
         print(
             f"{time.strftime('%X')} {title}: {time.monotonic() - started_at:.1f} s; controller at "
-            f"{percent:.0f}% of a core, {byte_count / 1e6:.0f} MB",
+            f"{percent:.0f}% of a core, {byte_count / 1e6:.0f} MB; "
+            f"{psutil.cpu_times_percent().steal:.0f}% of the machine stolen",
             flush=True,
         )
 

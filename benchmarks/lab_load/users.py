@@ -4,6 +4,7 @@ Run `python -m benchmarks.lab_load.users HOST PORT`, as for a rack.
 """
 
 import argparse
+import itertools
 import os
 import random
 import subprocess
@@ -15,11 +16,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import requests
 
-from benchmarks.ended_jobs import PAGE_REFRESH_SECONDS
+from benchmarks.ended_jobs import PAGE_PATHS, PAGE_REFRESH_SECONDS
 from benchmarks.lab_load.layout import TIMEOUT_SECONDS, WEIGHTED_USERS, Layout
 from benchmarks.machine_group import Member
-from soapstone.client import Client
 from tests.support.commands import COMMAND
 
 OPEN_PAGE_COUNT = 10
@@ -59,9 +60,10 @@ class Users:
         for rate, call in (
             (workload.status_rate, self._run_status),
             (workload.submit_rate, self._run_submit),
-            (OPEN_PAGE_COUNT / PAGE_REFRESH_SECONDS, self._refresh_page),
         ):
             threading.Thread(target=self._repeat_call, args=(rate, call), daemon=True).start()
+        for _ in range(OPEN_PAGE_COUNT):
+            threading.Thread(target=self._keep_page_open, daemon=True).start()
 
     def stop_commands(self) -> Results:
         """Wait for the running commands."""
@@ -84,15 +86,21 @@ class Users:
     def _draw_token(self) -> str:
         return self._workload.tokens[random.choice(WEIGHTED_USERS)]
 
-    def _refresh_page(self) -> None:
-        client = Client(self._address, self._draw_token(), TIMEOUT_SECONDS, self._ca_path)
-        started_at = time.time()
-        client.list_jobs(101, "end")
-        client.list_events(only_problems=True, limit=5)
-        client.get_summary()
-        client.list_queue()
-        client.list_nodes()
-        self._results.timings["page"].append((started_at, time.time() - started_at))
+    def _keep_page_open(self) -> None:
+        """Like a browser, reuse the connection. Another controller follows an error."""
+        addresses = itertools.cycle(self._address.split(","))
+        address = next(addresses)
+        session = requests.Session()
+        session.trust_env, session.verify = False, str(self._ca_path)
+        session.headers["Authorization"] = f"Bearer {self._draw_token()}"
+        while not self._is_stopped.wait(PAGE_REFRESH_SECONDS):
+            started_at = time.time()
+            try:
+                for path in PAGE_PATHS:
+                    session.get(f"{address}/api/v1/{path}").raise_for_status()
+                self._results.timings["page"].append((started_at, time.time() - started_at))
+            except requests.RequestException:
+                address = next(addresses)
 
     def _run_command(self, name: str, *arguments: str) -> str:
         environment = os.environ | {

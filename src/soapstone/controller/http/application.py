@@ -51,6 +51,8 @@ LARGE_REQUEST_BYTES_PER_SECOND = 50e6
 # A request that is still in progress is repeated here for a second for each of these bytes, so that
 # its client need not send them again. The client waits four times as long.
 REPETITION_BYTES_PER_SECOND = 1e6
+# With aiohttp's 64 KiB, a large body takes several iterations of a busy loop for each read.
+READ_BUFFER_BYTES = 1 << 19
 JOB_PATHS = ("/jobs", "/admission", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 API_ROUTES = (
     *ROUTES,
@@ -92,7 +94,8 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES,
         middlewares=[_end_unread_body, _translate_errors],
-        handler_args={"auto_decompress": False},  # It would expand even the body of a refusal.
+        # Decompression would expand even the body of a refusal.
+        handler_args={"auto_decompress": False, "read_bufsize": READ_BUFFER_BYTES},
     )
     application[_CONTROLLER_KEY] = controller
     application.on_shutdown.append(end_waits)
@@ -158,8 +161,8 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         while True:
             try:
                 return await call_handler(request, timeout_seconds)
-            except InProgressError:
-                if time.monotonic() + timeout_seconds > deadline:
+            except (InProgressError, TimeoutError):
+                if time.monotonic() + timeout_seconds > deadline or controller.problem:
                     raise
 
     async def call_handler(request: web.Request, timeout_seconds: float) -> web.Response:
