@@ -57,7 +57,8 @@ def test_the_backup_of_a_node_stops_at_the_end_of_a_turn(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("reply", "expected"), [([50, 51, 3, 52], STOP_IDS), ([50, 51, 52, 53], 1)]
+    ("reply", "expected"),
+    [([50, 51, 3, 52], STOP_IDS), ([50, 51, 2, 3], STOP_IDS), ([50, 51, 52, 53], 1)],
 )
 def test_the_backup_of_an_earlier_releases_job_stops_at_the_token_that_ends_its_replies(
     tmp_path, reply, expected

@@ -46,6 +46,18 @@ def test_the_client_that_reads_a_corpus_from_s3_is_planned(tmp_path):
     assert predict_memory(remote_job) - predict_memory(job) >= 48 << 20
 
 
+@pytest.mark.parametrize("strategy", ["search", "data", "pipeline"])
+def test_an_earlier_releases_job_fits_without_the_memory_that_it_was_not_accepted_with(strategy):
+    job = describe_job(64, 2, vocabulary_size=256, checkpoint=Checkpoint(backup_url="s3://backups"))
+    stored_job = replace(job, gradient_version=2)
+    small = describe_cluster(2, memory_bytes=280 << 20)
+    with pytest.raises(InputError, match="does not fit"):
+        check_fit(job, small, strategy)
+    check_fit(stored_job, small, strategy)
+    assert plan_job(stored_job, small, strategy).predicted.peak_memory_bytes <= 280 << 20
+    assert predict_memory(stored_job) == predict_memory(job)
+
+
 def test_the_step_that_keep_every_always_keeps_is_planned():
     job = replace(describe_job(), last_step=10, checkpoint=Checkpoint(keep_every=2))
     limited_job = replace(job, checkpoint=Checkpoint(keep_every=2, keep_latest=1))

@@ -40,6 +40,7 @@ def describe_job(
         "name": "planned",
         "seed": 1,
         "last_step": 100,
+        "gradient_version": 3,
         "model": Model(config),
         "data": Dataset((), sequence_length, packing, 0, vocabulary_size, 10**6, *lengths),
         "global_batch_size": batch_size,

@@ -150,6 +150,7 @@ def build_bytes_files(family: str) -> Files:
 class _AddedToken(msgspec.Struct):
     id: int
     content: str
+    special: bool = False
 
 
 class _Model(msgspec.Struct):
@@ -163,10 +164,10 @@ class _Pipeline(msgspec.Struct):
     added_tokens: list[_AddedToken] = []
 
 
-def read_added_token_ids(files: Files) -> set[int]:
-    """Return the ids of the added tokens of exported `files`."""
+def read_special_token_ids(files: Files) -> set[int]:
+    """Return the ids of all special tokens of exported `files`."""
     pipeline = _decode_pipeline(files)
-    return {token.id for token in pipeline.added_tokens} if pipeline else set()
+    return {token.id for token in pipeline.added_tokens if token.special} if pipeline else set()
 
 
 def _decode_pipeline(files: Files) -> _Pipeline | None:

@@ -11,7 +11,11 @@ import numpy as np
 
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleSchedule
-from soapstone.data.tokenizer import ExportedTokenizer, find_special_token_ids, read_added_token_ids
+from soapstone.data.tokenizer import (
+    ExportedTokenizer,
+    find_special_token_ids,
+    read_special_token_ids,
+)
 from soapstone.data.tokenizer_files import SETTINGS_NAME, Files
 from soapstone.models.attachments import find_generation_config
 from soapstone.models.registry import parse_architecture
@@ -81,11 +85,11 @@ def find_end_of_turn_id(tokenizer: ExportedTokenizer) -> int | None:
 
 
 def find_trained_end_of_turn_id(job: Job, files: Files) -> int | None:
-    """Return the added token that ends most replies of the job's first samples, if there is one.
+    """Return the special token that ends most replies of the job's first samples, if there is one.
 
     This needs no chat template. A reply is a run of targets, and may have one more token after it.
     """
-    added_ids = read_added_token_ids(files)
+    special_ids = read_special_token_ids(files)
     counts: Counter[int | None] = Counter()
     with suppress(SoapstoneError):  # A backup is written even if the data is unavailable.
         steps = range(job.start_step + 1, job.last_step + 1)[:_MAX_INSPECTED_COUNT]
@@ -94,13 +98,13 @@ def find_trained_end_of_turn_id(job: Job, files: Files) -> int | None:
             chain.from_iterable(map(schedule.get_step, steps)), _MAX_INSPECTED_COUNT
         )
         reader = JobReader(job, Mode.TRAINING)
-        for sample_id in sample_ids if added_ids else ():
+        for sample_id in sample_ids if special_ids else ():
             (sample,) = reader.read_samples([sample_id])
             if (mask := sample.token_mask) is None or mask.all():
                 continue
             for end in np.flatnonzero(mask[1:] & mask[:-1] & ~np.append(mask[2:], False)) + 1:
-                ids = sample.tokens[end - 1 : end + 1].tolist()
-                token_id = next(filter(added_ids.__contains__, ids), None)
+                ids = sample.tokens[[end, end - 1]].tolist()
+                token_id = next(filter(special_ids.__contains__, ids), None)
                 if token_id is not None or end < len(mask) - 1:  # A sample may cut a reply short.
                     counts[token_id] += 1
     return max(counts, key=counts.__getitem__, default=None)

@@ -35,6 +35,14 @@ from soapstone.program.arena_layout import (
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
 from soapstone.spec.step_sizes import apply_planned_size, find_largest_size
+from soapstone.spec.store_buffers import estimate_large_bytes
+
+_REPLAYER_BYTES = 15 << 20
+"""The private memory of a store's replayer, besides the state of one chunk."""
+
+_FIRST_RESERVING_VERSION = 3
+"""A job of an earlier `gradient_version` was accepted without some of today's terms, and must
+still fit. Its plans leave that memory free only if they can."""
 
 _CACHED_SHARD_COUNT = 8192
 """Candidates have most shards in common. This many suffice for a large pipeline in slices."""
@@ -64,6 +72,16 @@ class Problem:
         self.hardware = Hardware(cluster, job.precision)
         self.losses_per_second = cluster.losses_per_second
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
+        self.replayer_bytes = _REPLAYER_BYTES + rates.STATE_BYTES_PER_ELEMENT * max(
+            self.chunk_sizes
+        )
+        if job.gradient_version < _FIRST_RESERVING_VERSION:
+            self.hardware.optional_bytes = (
+                estimate_large_bytes(1)
+                + self.replayer_bytes
+                + self._estimate_backup_bytes()
+                + estimate_client_bytes(self.job)
+            )
         self.mean_chunk_elements = fmean(self.chunk_sizes)
         self.snapshot_interval = (
             job.checkpoint.snapshot_every

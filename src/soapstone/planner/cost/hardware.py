@@ -80,6 +80,7 @@ class Hardware:
 
     def __init__(self, cluster: Cluster, precision: Precision = Precision.FLOAT32) -> None:
         self.cluster = cluster
+        self.optional_bytes = 0
         self.nodes = cluster.nodes
         self._indices: dict[Resource, int] = {}
         self.node_resources = [self._add_node(node) for node in self.nodes]
@@ -138,13 +139,13 @@ class Hardware:
         )
 
     def get_fixed_bytes(self, node: int) -> int:
-        """Return the memory that `node` needs besides its arena."""
+        """Return the memory that `node` needs besides its arena, less `optional_bytes`."""
         spec = self.nodes[node]
         worker_bytes = (
             COPIED_PAGE_BYTES + _WORKER_HEAP_BYTES + spec.cores * SCRATCH_BYTES_PER_THREAD
         )
         store_bytes = _AGENT_HEAP_BYTES + estimate_large_bytes(count_max_streams(spec.cores))
-        return spec.idle_memory_bytes + worker_bytes + store_bytes
+        return spec.idle_memory_bytes + worker_bytes + store_bytes - self.optional_bytes
 
     def get_arena_limit(self, node: int) -> int:
         """Return the size of the largest arena that `node` can allocate."""

@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
-from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.memory.slots import RESERVED_FRACTION, SlotCounts
 from soapstone.planner.problem import Problem
 from soapstone.program.arena_layout import measure_worker_bytes
@@ -27,9 +26,6 @@ _PEER_BYTES = 32 << 10
 """A peer's four connections with their ciphers, which take 25 KiB."""
 
 _OWNED_CHUNK_BYTES = 4096
-
-_REPLAYER_BYTES = 15 << 20
-"""The private memory of a store's replayer, besides the state of one chunk."""
 
 _STREAM_BYTES = 4 << 20
 """A further commit stream's buffers in the worker."""
@@ -72,7 +68,7 @@ class MemoryBudget:
         sizes = {key: self._measure_worker(key, 0, []) for key in set(keys)}
         total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
         self._free_bytes = (total_bytes * (1 - RESERVED_FRACTION)).astype(int) - self._fixed_bytes
-        self._free_bytes -= [sizes[key] for key in keys]
+        self._free_bytes -= [sizes[key] + hardware.optional_bytes for key in keys]
         mean_chunk_count = len(problem.chunk_sizes) // len(nodes)
         self._free_bytes -= self._estimate_chunk_bytes(mean_chunk_count, mean_chunk_count)
 
@@ -124,11 +120,16 @@ class MemoryBudget:
         for chunk, owner in zip(graph.chunks, owners, strict=True):
             owned[owner].append(chunk)
         max_chunk_count = max(map(len, owned.values()))
-        return [
+        sizes = [
             self._measure_worker(templates.values(), int(task_bytes[node]), owned[node])
             + self._fixed_bytes[node]
             + self._estimate_chunk_bytes(len(owned[node]), max_chunk_count)
             for node, templates in enumerate(self._templates)
+        ]
+        hardware = self._problem.hardware
+        return [
+            max(size, min(size + hardware.optional_bytes, node.memory_bytes))
+            for size, node in zip(sizes, hardware.nodes, strict=True)
         ]
 
     def _estimate_chunk_bytes(self, owned_count: int, partner_count: int) -> int:
@@ -147,10 +148,13 @@ def _estimate_commit_bytes(problem: Problem) -> int:
     hardware = problem.hardware
     core_count = max(node.cores for node in hardware.nodes)
     stream_count = count_commit_streams(core_count, problem.graph.parameter_count)
-    replayer_bytes = _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
     replayer_count = 1 + (stream_count if problem.snapshot_interval > 1 else 0)
     transfer_bytes = estimate_transfer_bytes(len(hardware) * stream_count)
-    return replayer_count * replayer_bytes + (stream_count - 1) * _STREAM_BYTES + transfer_bytes
+    return (
+        replayer_count * problem.replayer_bytes
+        + (stream_count - 1) * _STREAM_BYTES
+        + transfer_bytes
+    )
 
 
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
