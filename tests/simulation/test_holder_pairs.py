@@ -163,7 +163,9 @@ def test_nothing_is_copied_without_another_pair(node_count):
 
 
 @pytest.mark.parametrize(("state_count", "is_moved"), [(2, False), (5, True)])
-def test_a_kept_step_moves_only_to_disks_with_room_for_three_more_steps(state_count, is_moved):
+def test_a_kept_step_moves_only_to_disks_with_room_for_three_more_steps(
+    equal_shares, state_count, is_moved
+):
     world = World(seed=1, node_count=0)
     capacity_bytes = int(state_count * STATE_BYTES)
     for index in range(4):
