@@ -174,12 +174,13 @@ def test_a_kept_step_moves_only_to_disks_with_room_for_three_more_steps(
     job_id = start_job(world, 3, 100_000, resources=Resources(min_nodes=4), checkpoint=checkpoint)
     for agent in world.agents.values():
         LimitedDisk(agent, job_id, capacity_bytes)
+    world.wait_for_status(job_id, "running", 9)
+    written = list_host_sets(world, job_id, world.checker.records[job_id].latest)
     world.wait_for_status(job_id, "running", 11)
     hold_job(world, job_id)
     world.queue.run_for(60)
-    checkpoints = world.checker.records[job_id].list_checkpoints()
-    latest, kept = (list_host_sets(world, job_id, stored) for stored in checkpoints)
-    assert (kept != latest) == is_moved
+    (pin,) = world.checker.records[job_id].pins
+    assert (list_host_sets(world, job_id, pin.stored) != written) == is_moved
 
 
 def start_paused_job_in_one_rack(state_count):

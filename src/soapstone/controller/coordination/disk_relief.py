@@ -7,16 +7,17 @@ of copies ends that, the releases together do, and none of them could be left ou
 from collections import Counter
 from collections.abc import Collection, Sequence
 from heapq import nlargest
+from math import inf
 from typing import NamedTuple
 
-from soapstone.controller.archive.archiver import Archiver
+from soapstone.controller.archive.archiver import MIN_IDLE_SECONDS, Archiver
 from soapstone.controller.environment import Environment
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.nodes.disk_account import DiskBytes, Remedy, Shortage
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.replication.offload import OffloadPlanner
 from soapstone.controller.replication.optional_steps import list_optional_steps, release_steps
-from soapstone.controller.replication.placement import count_margin_bytes
+from soapstone.controller.replication.placement import COPY_COUNT, count_margin_bytes
 from soapstone.controller.replication.survey import Availability
 from soapstone.controller.replication.trimming import Trim
 from soapstone.controller.resident.table import JobTable
@@ -24,7 +25,7 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import StoredCheckpoint
 
-MAX_RESTORED_JOB_COUNT = 32
+MAX_RESTORED_JOB_COUNT = 64
 # A move leaves this part of the waiting run's need free on its target, up to the disk's margin.
 MARGIN_FRACTION = 0.05
 
@@ -75,6 +76,8 @@ class DiskRelief:
         self._table = table
         self._disks = table.disks
         self._archive = archive
+        self._unconfirmed: list[Release] = []  # Those that the metadata store has yet to confirm.
+        self._released_at: dict[str, float] = {}  # By disk.
         self._changed_at: dict[str, float] = {}  # By disk, the time of the last move or release.
 
     def advance(self) -> None:
@@ -82,6 +85,9 @@ class DiskRelief:
         now = self._environment.get_time()
         timeouts = self._timeouts
         self._disks.archived_optional_bytes = sum(self._archive.index.optional_bytes.values())
+        for release in self._unconfirmed:
+            self._released_at |= dict.fromkeys(release.held_bytes, now)
+        self._unconfirmed = [item for item in self._unconfirmed if self._is_unconfirmed(item)]
         for job_id, shortage in list(self._disks.shortages.items()):
             age_seconds = now - shortage.checked_at
             if age_seconds > timeouts.exclusion_seconds or job_id not in self._table.jobs:
@@ -89,12 +95,21 @@ class DiskRelief:
             elif age_seconds < timeouts.silence_seconds and now >= shortage.remedy_due_at:
                 shortage.remedy = self._relieve_shortage(self._table.jobs[job_id], shortage)
                 is_pending = shortage.remedy is Remedy.PENDING
-                seconds = timeouts.heartbeat_seconds if is_pending else timeouts.repair_seconds
+                seconds = timeouts.heartbeat_seconds if is_pending else MIN_IDLE_SECONDS / 2
                 shortage.remedy_due_at = now + seconds
+
+    def _is_unconfirmed(self, release: Release) -> bool:
+        record = release.machine.writer.confirmed
+        is_resident = record is not None and record.job_id in self._table.jobs
+        key = release.stored.checkpoint.key
+        pins = record.pins if record and is_resident else ()
+        return any(pin.stored.checkpoint.key == key for pin in pins)
 
     def _relieve_shortage(self, waiting: JobMachine, shortage: Shortage) -> Remedy:
         now = self._environment.get_time()
         missing_bytes = shortage.missing_bytes
+        for job_id in shortage.resident_ids:
+            self._archive.load_job(job_id)
         members = [member for disk in missing_bytes for member in self._disks.list_members(disk)]
         job_ids = set().union(*(member.job_ids for member in members))
         machines = [machine for key, machine in self._table.jobs.items() if key in job_ids]
@@ -102,7 +117,7 @@ class DiskRelief:
         if any(machine.replicas.trimming.is_freeing_space(names) for machine in machines):
             self._changed_at |= dict.fromkeys(missing_bytes, now)
         reported_at = min(shortage.checked_at, *(member.heartbeat_at for member in members), now)
-        changed_at = max(self._changed_at.get(disk, float("-inf")) for disk in missing_bytes)
+        changed_at = max(self._changed_at.get(disk, -inf) for disk in missing_bytes)
         if reported_at < changed_at + self._timeouts.heartbeat_seconds:
             return Remedy.PENDING
         moves, unmoved_bytes = self._plan_moves(machines, waiting, shortage)
@@ -112,20 +127,27 @@ class DiskRelief:
         shortage.optional_bytes = Counter()
         for candidate in candidates:
             shortage.optional_bytes.update(candidate.held_bytes)
-        if unmoved_bytes - shortage.optional_bytes:
-            is_pending = self._restore_jobs(job_ids)
-            is_pending |= not all(item.replicas.is_surveyed for item in machines)
-            return Remedy.PENDING if is_pending else Remedy.NONE
-        for machine in machines:
-            if not machine.is_active and machine.record.pins:
-                self._archive.load_job(machine.record.job_id)  # It stays resident.
+        ended = (item.machine for item in candidates if not item.machine.is_active)
+        shortage.resident_ids |= job_ids & {machine.record.job_id for machine in ended}
+        if lacking_bytes := unmoved_bytes - shortage.optional_bytes:
+            is_counting = any(m.record.pins and not m.replicas.is_surveyed for m in machines)
+            is_counting |= self._restore_jobs(shortage, job_ids, lacking_bytes)
+            return Remedy.RELEASE if is_counting else Remedy.NONE
         started_at = shortage.started_at
-        due = [disk for disk in missing_bytes if now >= started_at[disk] + shortage.delay_seconds]
+        due = [
+            disk
+            for disk in missing_bytes
+            if now >= started_at[disk] + shortage.delay_seconds
+            # The stores get this long to delete what was released for any job, and to report it.
+            if now >= self._released_at.get(disk, -inf) + self._timeouts.exclusion_seconds
+        ]
         if due and moves:
             return self._start_moves(moves, shortage)
         due_bytes = Counter({disk: missing_bytes[disk] for disk in due})
         if releases := select_releases(candidates, due_bytes):
             self._release_steps(releases, waiting)
+            self._unconfirmed += releases
+            self._released_at |= {disk: now for item in releases for disk in item.held_bytes}
             waiting.space.add_release(due)
             started_at |= dict.fromkeys(due, now)
             self._changed_at |= dict.fromkeys(due, now)
@@ -210,14 +232,26 @@ class DiskRelief:
             machine.writer.flush()
             self._table.rotation.wake_jobs([machine.record.job_id])
 
-    def _restore_jobs(self, job_ids: Collection[str]) -> bool:
-        """Read those archived `job_ids` that have the most optional bytes, and return if any."""
+    def _restore_jobs(
+        self, shortage: Shortage, job_ids: Collection[str], lacking_bytes: DiskBytes
+    ) -> bool:
+        """Return whether the archived ones of `job_ids` may free `lacking_bytes`, and read some.
+
+        Reading waits for `exclusion_seconds`, in which the job may leave out the short disks.
+        """
         index = self._archive.index
-        entries = (index.entries[key] for key in index.optional_bytes if key in job_ids)
-        largest = nlargest(MAX_RESTORED_JOB_COUNT, entries, key=lambda item: item.optional_bytes)
-        for entry in largest:
-            self._archive.load_job(entry.job_id)
-        return bool(largest) or not index.is_complete
+        sizes = {key: size for key, size in index.optional_bytes.items() if key in job_ids}
+        needed_bytes = max(COPY_COUNT * max(lacking_bytes.values()), lacking_bytes.total())
+        if sum(sizes.values()) < needed_bytes:
+            return not index.is_complete
+        age_seconds = self._environment.get_time() - min(shortage.started_at.values())
+        is_due = age_seconds >= self._timeouts.exclusion_seconds
+        for job_id in nlargest(MAX_RESTORED_JOB_COUNT * is_due, sizes, key=sizes.__getitem__):
+            shortage.resident_ids.add(job_id)
+            self._archive.load_job(job_id)
+            if (needed_bytes := needed_bytes - sizes[job_id]) <= 0:
+                break
+        return True
 
 
 def _has_known_copies(machine: JobMachine) -> bool:

@@ -48,6 +48,7 @@ class DiskSpace:
         self._sizes: ChunkSizes | None = None
         self._overhead_ratio = OVERHEAD_RATIO
         self._has_had_room = False
+        self._is_interrupted = False  # A fault has ended the job's last run.
         self._may_avoid_disks = True
         self._decision_at: float | None = None
         self._reported_at = -inf
@@ -87,6 +88,7 @@ class DiskSpace:
         if shortage and (outcome := self._handle_shortage(shortage, run, resources)):
             return outcome
         self._has_had_room = shortage is None
+        self._is_interrupted = False
         self._may_avoid_disks = True
         self._decision_at = None
         self._growth_bytes = Counter()
@@ -111,11 +113,14 @@ class DiskSpace:
         if count := next((n for n in counts if may_run([*writable, *full[:n]])), 0):
             node_count = min(len(writable) + count, resources.max_nodes or len(members))
             share_bytes = _count_share_bytes(sizes, node_count)
+            if not self._disks.claim_full_disks(context.job_id, self._is_interrupted, share_bytes):
+                return
             node_bytes = {member.node.name: share_bytes for member in full[:count]}
             self._check_space(self._count_needed_bytes(self._disks.sum_by_disk(node_bytes), sizes))
 
     def add_fault(self, fault: Fault) -> None:
         """Ask for more space from now on if `fault` shows that the estimate was too low."""
+        self._is_interrupted = True
         if self._has_had_room and is_space_error(fault.reason):
             ratio = self._overhead_ratio + OVERHEAD_INCREMENT
             self._overhead_ratio = min(ratio, MAX_OVERHEAD_RATIO)
@@ -137,9 +142,8 @@ class DiskSpace:
         def count_surplus_bytes(disk: str) -> int:
             other_bytes = int((MAX_SHARE_RATIO - 1) * disks.count_reserved_bytes(disk, job_id))
             other_bytes += disks.count_awaited_bytes(disk) + disks.count_paused_bytes(disk, job_id)
-            return (
-                disks.count_spare_bytes(disk, job_id) - step_count * step_bytes[disk] - other_bytes
-            )
+            own_bytes = int(OVERHEAD_RATIO * step_count * step_bytes[disk])
+            return disks.count_spare_bytes(disk, job_id) - own_bytes - other_bytes
 
         short_bytes = Counter(
             {d: size for d, size in step_bytes.items() if count_surplus_bytes(d) < 0}

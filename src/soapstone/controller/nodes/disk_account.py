@@ -73,6 +73,7 @@ class Shortage:
     remedy: Remedy = Remedy.PENDING
     remedy_due_at: float = -inf
     optional_bytes: DiskBytes = field(default_factory=Counter)
+    resident_ids: set[str] = field(default_factory=set)  # Ended jobs that must not be archived.
 
 
 class _RunSpace(NamedTuple):
@@ -109,6 +110,7 @@ class DiskAccount:
         self._written_bytes: Counter[str] = Counter()  # The sums over `_runs`.
         self._reserved_bytes: DiskBytes = Counter()
         self._admitted_ids: set[str] = set()
+        self._full_disk_claim: tuple[tuple[bool, int], str, float] | None = None
         self._avoided_disks: dict[str, DiskBytes] = {}
         self._deferrals: dict[str, tuple[float, DiskBytes]] = {}
 
@@ -219,6 +221,22 @@ class DiskAccount:
         shortage.needed_bytes, shortage.missing_bytes = needed_bytes, missing_bytes
         shortage.checked_at = now
         return shortage
+
+    def claim_full_disks(self, job_id: str, is_interrupted: bool, share_bytes: int) -> bool:
+        """Return whether `job_id` is the one job for which room is made on full disks.
+
+        The queue cannot tell which job will get their nodes. A job that `is_interrupted` by a fault
+        comes first, and then the one with the least `share_bytes`.
+        """
+        now = self._environment.get_time()
+        claim = (not is_interrupted, share_bytes), job_id, now
+        rank, other_id, claimed_at = self._full_disk_claim or claim
+        if other_id != job_id and now < claimed_at + self._timeouts.silence_seconds:
+            if rank <= claim[0]:
+                return False
+            self.shortages.pop(other_id, None)
+        self._full_disk_claim = claim
+        return True
 
     def describe_missing(self, missing_bytes: DiskBytes) -> str:
         """Return the reason of a job that waits for `missing_bytes`."""

@@ -166,11 +166,12 @@ def compute_disk_demand(machine: JobMachine, job: Job | None = None) -> DiskDema
     sizes = _get_sizes(machine)
     required_count = checkpoint_steps.count_required_checkpoints(job)
     needed_bytes = min(_count_running_bytes(sizes, required_count), count_peak_bytes(job, sizes))
+    is_interrupted = machine.record.latest is not None and machine.record.state != "queued"
     return DiskDemand(
         machine.record.job_id,
         unwritten_bytes=max(0, needed_bytes - count_stored_bytes(machine)),
         has_started=machine.run is not None or machine.record.latest is not None,
-        has_nodes=bool(machine.queue_view.held_nodes),
+        has_nodes=bool(machine.queue_view.held_nodes) or is_interrupted,
     )
 
 
