@@ -26,9 +26,7 @@ def test_users_with_the_same_jobs_get_equal_shares_despite_backfill():
 def test_a_job_behind_one_in_overlapping_reservations_is_promised_no_turn():
     workload = Workload(seed=52)
     model = workload.model
-    for _ in range(workload.generator.randint(2, 9)):
-        workload.submit_job()
-        workload.run(workload.generator.choice([0, 2, 30]))
+    workload.submit_jobs()
     workload.run(200)
     later = model.jobs[4]
     start_count, reasons = later.start_count, set()

@@ -44,6 +44,11 @@ class Workload:
         max_nodes = generator.choice([min_nodes, generator.randint(min_nodes, self.node_count)])
         return add_job(self.model, user, min_nodes, max_nodes, priority)
 
+    def submit_jobs(self):
+        for _ in range(self.generator.randint(2, 9)):
+            self.submit_job()
+            self.run(self.generator.choice([0, 2, 30]))
+
     def run(self, seconds):
         deadline = self.model.now + seconds
         while self.model.now < deadline:

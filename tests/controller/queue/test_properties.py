@@ -16,9 +16,7 @@ SHORTEST_QUANTUM_SECONDS = compute_quantum(1.0, 1.0)
 def check_workload(seed):
     workload = Workload(seed)
     model = workload.model
-    for _ in range(workload.generator.randint(2, 9)):
-        workload.submit_job()
-        workload.run(workload.generator.choice([0, 2, 30]))
+    workload.submit_jobs()
     workload.run(SECONDS / 3)
     first_jobs = workload.list_first_jobs()
     remaining_counts = [count_remaining_steps(job, model.now) for job in first_jobs]

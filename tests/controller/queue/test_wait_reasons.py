@@ -82,9 +82,7 @@ def check_reason(workload, job):
 def test_reasons_state_facts_and_an_announced_turn_comes(seed):
     workload = Workload(seed)
     model = workload.model
-    for _ in range(workload.generator.randint(2, 9)):
-        workload.submit_job()
-        workload.run(workload.generator.choice([0, 2, 30]))
+    workload.submit_jobs()
     awaiting_turn = set()
     for index in range(300):
         model.start_jobs()
