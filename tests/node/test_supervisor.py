@@ -1,6 +1,7 @@
 """The supervisor, with a zygote whose workers end at once."""
 
 import asyncio
+from functools import partial
 from types import SimpleNamespace
 
 from msgspec.structs import replace
@@ -95,3 +96,27 @@ def test_the_cores_are_measured_only_while_no_worker_exists():
     supervisor = Supervisor(StubZygote(), MemoryMeter(), task_group)
     asyncio.run(run_worker_and_measure())
     assert rates == [0.0, 100.0]
+
+
+def test_a_kept_worker_expires_only_if_a_connected_controller_stops_renewing_it(monkeypatch):
+    timers = []
+    supervisor = Supervisor(
+        object(), MemoryMeter(), SimpleNamespace(create_task=lambda c: c.close())
+    )
+
+    def call_later(_, function, *arguments):
+        timers.append(timer := partial(function, *arguments))
+        return SimpleNamespace(cancel=lambda: timer in timers and timers.remove(timer))
+
+    monkeypatch.setattr(asyncio, "get_running_loop", lambda: SimpleNamespace(call_later=call_later))
+    supervisor.start_worker(build_start(1), SETTINGS, print)
+    stop = StopWorker(job_id="job", generation=1, is_restarting=True, keeps_process=True)
+    supervisor.start_standby(stop, SETTINGS)
+    (first,) = timers
+    supervisor.start_standby(stop, SETTINGS)
+    assert len(timers) == 1 and timers != [first]
+    kept = supervisor.keep_running_worker()
+    assert (kept.generation, kept.is_standby, timers) == (2, True, [])
+    supervisor.start_standby(stop, SETTINGS)
+    timers.pop()()
+    assert supervisor.keep_running_worker() is None
