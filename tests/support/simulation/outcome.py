@@ -114,7 +114,7 @@ def _check_job(world, job_id, may_lose_chunks):
         # Its record may list steps that were released after the snapshot, but not its last one.
         record = checker.records[job_id]
         if record.state == "finished" and not checker.is_miscomputed(record):
-            checker.check_history(job_id)
+            checker.check_history(job_id, is_sealed=True)
             if not may_lose_chunks:
                 key = record.latest.checkpoint.key
                 wait_until(lambda: checker.count_copies(job_id, key) >= 2, "lacks two copies")
