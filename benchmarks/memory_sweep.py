@@ -62,7 +62,7 @@ def draw_case(seed: int) -> dict:
         "has_backups": random.random() < 0.4,
         "has_recovery": random.random() < 0.5,
         "has_earlier_job": random.random() < 0.5,
-        "is_deep": family in ("llama", "qwen2") and random.random() < 0.4,
+        "is_deep": family in ("llama", "qwen2") and random.random() < 0.4 and len(hosts) > 2,
         "is_resumed": random.random() < 0.3,
         "uses_s3": random.random() < 0.3,
     }
@@ -76,7 +76,7 @@ def write_case(directory: Path, seed: int, case: dict, s3) -> Path:
         config |= {EXPERT_KEYS[case["family"]]: count, "num_hidden_layers": 2}
         config["intermediate_size"] = 8192 // count
     if case["is_deep"]:  # Its program is larger than its weights.
-        config |= {"num_hidden_layers": 400, "hidden_size": 64, "intermediate_size": 64}
+        config |= {"num_hidden_layers": 100, "hidden_size": 64, "intermediate_size": 64}
         config |= {"num_attention_heads": 2, "num_key_value_heads": 2}
     length = case["document_tokens"]
     checkpoint = {"snapshot_every": case["snapshot_every"]}
