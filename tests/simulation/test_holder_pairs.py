@@ -179,8 +179,10 @@ def test_a_kept_step_moves_only_to_disks_with_room_for_three_more_steps(
     world.wait_for_status(job_id, "running", 11)
     hold_job(world, job_id)
     world.queue.run_for(60)
-    (pin,) = world.checker.records[job_id].pins
-    assert (list_host_sets(world, job_id, pin.stored) != written) == is_moved
+    checkpoints = world.checker.records[job_id].list_checkpoints()
+    latest, kept = (list_host_sets(world, job_id, stored) for stored in checkpoints)
+    assert (kept != written) == is_moved
+    assert kept != latest or not is_moved
 
 
 def start_paused_job_in_one_rack(state_count):

@@ -1,4 +1,4 @@
-"""The steps that the controller has chosen to keep are added only while the disks have room."""
+"""The steps that the controller has chosen to keep never take the space of a job's next step."""
 
 import pytest
 from msgspec.structs import replace
@@ -26,15 +26,25 @@ def limit_disks(world, job_id, state_count):
     return [LimitedDisk(agent, job_id, capacity_bytes) for agent in world.agents.values()]
 
 
-def test_a_start_deletes_no_kept_step_if_that_would_not_make_room():
+@pytest.mark.parametrize(
+    ("settings", "state_count", "expected_steps"),
+    [
+        ({}, 7.5, [4, 8, 12, 16, 20]),
+        ({}, 5.5, [12, 16, 20]),
+        ({"keep_steps": (4,)}, 5.5, [4, 4, 16, 20]),
+        ({"keep_latest": 5}, 6.5, [4, 8, 12, 16, 20]),
+        ({}, 2.5, [4, 8, 12, 16, 20]),  # No release would make room.
+    ],
+)
+def test_the_oldest_optional_steps_make_room_for_a_run(settings, state_count, expected_steps):
     world = World(seed=1, node_count=2)
-    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
+    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4, **settings))
     hold_job(world, job_id)
-    limit_disks(world, job_id, 2.5)
+    limit_disks(world, job_id, state_count)
     world.queue.run_for(2)
     world.run_command(job_commands.resume_job, job_id)
     world.run_until(lambda: world.coordinator.jobs[job_id].run)
-    assert list_pin_steps(world, job_id) == [4, 8, 12, 16, 20]
+    assert list_pin_steps(world, job_id) == expected_steps
 
 
 def test_a_start_on_a_disk_that_is_short_for_a_while_deletes_no_kept_step():
