@@ -304,6 +304,15 @@ def test_the_batch_size_of_a_removed_first_phase_is_not_kept(tmp_path):
     assert resolve_job(path, origin=origin).global_batch_size == expected != 3
 
 
+def test_a_change_of_the_batch_size_of_a_begun_phase_is_reported(tmp_path):
+    path = write_job_file(tmp_path, steps=9, phases=[{"start_step": 2, "global_batch_size": 6}])
+    stored = replace(resolve_job(path, ["phases[0].global_batch_size=3"]), invocation=Invocation())
+    with pytest.raises(InputError, match=r"global_batch_size \(was 3, now 6\)"):
+        resolve_job(path, origin=(stored, 4))
+    job = resolve_job(path, ["phases[0].global_batch_size=6"], origin=(stored, 4))
+    assert "changed: training.global_batch_size (was 3, now 6)" in list_changed_lines(job, stored)
+
+
 def test_a_source_with_a_dot_in_its_name_keeps_its_override(tmp_path):
     path = write_recipe(tmp_path, {"web": SOURCES["web"], "web.1.7": SOURCES["math"]}, steps=9)
     origin = resolve_job(path, ["data.sources.web.1.7.weight=9"]), 2

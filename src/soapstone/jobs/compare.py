@@ -60,6 +60,8 @@ def list_resume_changes(origin: Job, job: Job) -> list[Change]:
     def get_values(item: Job) -> dict[str, object]:
         item = replace(item, start_step=job.start_step)
         values = _get_training_values(item) | _get_model_values(item) | _get_source_values(item)
+        for phase in list_phase_settings(item)[:1]:
+            values["training.global_batch_size"] = phase.global_batch_size
         for table in ("checkpoint", "resources", "plan"):
             settings = msgspec.structs.asdict(getattr(item, table))
             values |= {f"{table}.{name}": value for name, value in settings.items()}

@@ -169,7 +169,8 @@ def refuse_unrecorded_changes(origin: Job, job: Job) -> None:
     changes = []
     for change in list_resume_changes(origin, job):
         key = change.key.replace("model.config.", "model.overrides.")
-        keys = _ROTARY_PREFIXES if key.startswith(_ROTARY_PREFIXES) else (key,)
+        keys: tuple[str, ...] = _ROTARY_PREFIXES if key.startswith(_ROTARY_PREFIXES) else (key,)
+        keys += ("phases",) * (key == "training.global_batch_size")
         is_stated = any(item.startswith(keys) for item in job.invocation.overrides)
         is_stated |= _is_replaced(f"{key}=value", job.invocation.overrides)
         if _TRAINING_KEY.fullmatch(key) and not is_stated:
