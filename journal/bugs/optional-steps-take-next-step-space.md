@@ -1,4 +1,4 @@
-# Steps that the controller had chosen to keep stopped jobs
+# Steps that the controller had chosen to keep stopped jobs (open in part)
 
 **Found by.** Independent model testers, resources and clients: `kept_steps_starve_other_job`, `kept_steps_block_shrunk_job`, `spike_steps_fill_disk`,
 `controller_pins_exceed_quota`.
@@ -17,8 +17,10 @@ of one second, each release renewed the carried figure, so a job deleted 17 of i
 so the release is gone.
 
 **Second fix.** One account of each disk serves admission, resumes, updates, the start of a run, partners, copies and kept steps. A short disk is met by moving copies, then by
-leaving it out, and only after four minutes by releasing optional steps. [The design](../disk-account.md) has the options and the measurements.
+leaving it out, and only after four minutes by releasing the job's own optional steps. [The design](../disk-account.md) has the options and the measurements.
 
 **Cost.** A job that needs a release waits for four minutes. A run restarts after a kept step that may have taken the room of the next two.
 
-**Test.** `test_optional_steps.py`, `test_disk_account.py` and `test_disk_schedules.py` in `tests/simulation/`.
+**Open.** No step yields to another job, which was built and undone. After a failover, a job releases nothing from a disk that is already full. See `tests/known_issues/test_disk_space.py`.
+
+**Test.** `test_optional_steps.py`, `test_step_releases.py`, `test_disk_account.py` and `test_disk_schedules.py` in `tests/simulation/`.

@@ -28,14 +28,6 @@ def check_new_job_finishes(world):
     assert world.get_status(job_id).state == "finished"
 
 
-def test_optional_steps_make_room_for_a_later_job():
-    world = World(seed=1, node_count=2)
-    job_id = start_job(world, 21, 1000, checkpoint=Checkpoint(keep_every=4))
-    hold_job(world, job_id)
-    limit_disks(world, job_id, 7.5)
-    check_new_job_finishes(world)
-
-
 def test_a_resume_claims_no_space_that_another_job_has_claimed():
     world = World(seed=1, node_count=3)
     settings = {"checkpoint": Checkpoint(keep_every=1000, keep_latest=40), "resources": ONE_NODE}

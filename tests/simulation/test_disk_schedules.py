@@ -1,4 +1,4 @@
-"""In random schedules on small disks, every job finishes, and no step is released without need."""
+"""On small disks, the jobs that fit finish, and no step is released without need."""
 
 import re
 
@@ -44,7 +44,7 @@ def release_named_steps(monkeypatch):
     monkeypatch.setattr(disk_relief, "list_optional_steps", list_pinned_steps)
 
 
-def release_before_other_measures(monkeypatch):
+def skip_other_measures(monkeypatch):
     monkeypatch.setattr(OffloadPlanner, "plan_moves", lambda *arguments: Trim({}, {}))
     monkeypatch.setattr(disk_space.DiskSpace, "_select_avoided_disks", lambda *arguments: {})
 
@@ -56,11 +56,11 @@ def release_nothing(monkeypatch):
 @pytest.mark.parametrize(
     ("mutate", "first_seed", "expected_violation"),
     [
-        (release_at_once, 0, "release: no job has waited"),
-        (release_all_candidates, 0, "release: no run needs"),
-        (release_named_steps, 6, "retention: the named steps"),
-        (release_before_other_measures, 1, "release: .* have room"),
-        (release_nothing, 0, "hang: "),
+        (release_at_once, 8, "release: the job has not waited"),
+        (release_all_candidates, 8, "release: no run needs"),
+        (release_named_steps, 10, "retention: the named steps"),
+        (skip_other_measures, 8, "hang: |release: .* have room"),
+        (release_nothing, 8, "hang: "),
     ],
 )
 def test_the_schedules_catch_a_mutant(mutate, first_seed, expected_violation, monkeypatch):

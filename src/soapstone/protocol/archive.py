@@ -66,8 +66,6 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     groups: tuple[HolderGroup, ...] = ()
     # The disk space that counts towards the owner's quota.
     stored_bytes: int = 0
-    # The disk space of the steps that yield to another job's next step.
-    optional_bytes: int = 0
     # The job's `JobStatus` in MessagePack.
     status: bytes = b""
     # The `JobRecord.ancestors`.

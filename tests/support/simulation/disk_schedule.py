@@ -1,4 +1,4 @@
-"""Several jobs share small disks, which other data fill at times, and every job must finish."""
+"""Several jobs share small disks, which other data fill at times, and jobs that fit must finish."""
 
 import contextlib
 
@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.commands import job_commands
 from soapstone.protocol import api
+from soapstone.protocol.record import FINAL_STATES
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Model, Resources
 from tests.support.simulation.events import EventQueue, require
@@ -19,9 +20,10 @@ FAULT_SECONDS = 40.0
 
 
 class DiskSchedule(ProcessFaults):
-    """Every job fits: two large disks can each hold the named and the live steps of all jobs.
+    """Two large disks can each hold the named and the live steps of all jobs.
 
-    The other disks have any size, and other data may stay on them. No operator acts.
+    The other disks have any size, and other data may stay on any. No operator acts, except to
+    cancel a waiting job that does not fit beside those data and the other jobs' steps.
     """
 
     def __init__(self, seed):
@@ -29,17 +31,19 @@ class DiskSchedule(ProcessFaults):
         self._jobs = [_draw_job(random, index) for index in range(random.randint(2, 4))]
         required_bytes = sum(map(_count_required_bytes, self._jobs))
         capacities = [random.uniform(0.02, 1.0) * required_bytes for _ in range(seed % 5)]
-        capacities += [random.uniform(1.1, 1.5) * required_bytes for _ in range(2)]
+        capacities += [random.uniform(1.1, 2.5) * required_bytes for _ in range(2)]
         random.shuffle(capacities)
-        timeouts = replace(TIMEOUTS, exclusion_seconds=30.0) if seed // 10 % 4 == 0 else TIMEOUTS
+        timeouts = replace(TIMEOUTS, exclusion_seconds=30.0) if seed % 16 == 15 else TIMEOUTS
         super().__init__(SmallDiskWorld(seed, capacities, 1 + seed // 5 % 2, timeouts))
         nodes = (agent.node for agent in self.world.agents.values())
+        self.cancelled_count = 0
         self._small_names = [node.name for node in nodes if node.disk_bytes <= required_bytes]
 
     def run(self):
         world = self.world
         faults = [getattr(self, name) for name in vars(DiskSchedule) if name.startswith("inject_")]
         faults += [self.inject_node_crash, self.inject_worker_crash, self.inject_controller_crash]
+        faults += [self.inject_shortage_of_all_disks] * 3
         for index, job in enumerate(self._jobs):
             self._submit_job(job, f"key{index}")
             deadline = self.queue.now + self.random.choice([0.0, 1.0, 2.0]) * FAULT_SECONDS / 2
@@ -67,6 +71,16 @@ class DiskSchedule(ProcessFaults):
     def inject_lasting_shortage(self):
         if self._small_names:
             self.world.fill_disk(self.random.choice(self._small_names), self.random.randint(0, 999))
+
+    def inject_shortage_of_all_disks(self):
+        """Other data take nearly all free space for good, once a job has steps to release."""
+        world = self.world
+        for job_id, record in world.checker.records.items():
+            if record.state != "finished" and len(record.pins) > 5:
+                for name in world.disks:
+                    world.fill_disk(
+                        name, self.random.uniform(0, 0.5) * world.get_state_bytes(job_id)
+                    )
 
     def inject_resize(self):
         def resize_job(machine):
@@ -105,7 +119,7 @@ class DiskSchedule(ProcessFaults):
         world = self.world
         records = world.checker.records
         healed_at = self.queue.now
-        while job_ids := [key for key in world.jobs if records[key].state != "finished"]:
+        while job_ids := [key for key in world.jobs if records[key].state not in FINAL_STATES]:
             for job_id in job_ids:
                 if records[job_id].is_held:
                     self._run_command(job_commands.resume_job, job_id)
@@ -115,9 +129,24 @@ class DiskSchedule(ProcessFaults):
                 progressed_at = max(healed_at, world.committed_at[job_id], *ended_at)
                 if records[job_id].state == "queued":
                     progressed_at = max(healed_at, *world.committed_at.values())
+                waited_seconds = self.queue.now - progressed_at
+                if waited_seconds > 1.2 * world.release_seconds and not self._can_fit(job_id):
+                    self._run_command(job_commands.cancel_job, job_id)
+                    self.cancelled_count += 1
+                    healed_at = self.queue.now
                 states = [(item.state, item.step, item.reason) for item in records.values()]
-                is_recent = self.queue.now - progressed_at < COMMIT_SECONDS
+                is_recent = waited_seconds < COMMIT_SECONDS
                 require(is_recent, f"hang: no commit of {job_id} in {COMMIT_SECONDS} s; {states}")
+
+    def _can_fit(self, job_id):
+        """Return whether both large disks can store, with room for all that the job requires."""
+        disks = [disk for name, disk in self.world.disks.items() if name not in self._small_names]
+        required_bytes = 1.05 * _count_required_bytes(self.world.jobs[job_id])
+        return all(
+            disk.count_free_bytes() + disk.count_stored_bytes(job_id) >= required_bytes
+            and not disk.is_full
+            for disk in disks
+        )
 
 
 def _draw_resources(random):
@@ -125,10 +154,10 @@ def _draw_resources(random):
 
 
 def _draw_job(random, index):
-    last_step = random.randint(15, 50)
+    last_step = random.randint(25, 50)
     checkpoint = Checkpoint(
-        keep_every=random.choice([1, 2, 3, 5]),
-        keep_latest=random.choice([None, None, None, 0, 3]),
+        keep_every=random.choice([1, 1, 2, 3]),
+        keep_latest=random.choice([None, None, None, None, 0, 3]),
         keep_steps=tuple(random.sample(range(1, last_step), random.choice([0, 0, 1]))),
     )
     model = Model({"min_plan_nodes": 1, "state_bytes": random.choice([240, 1200, 1200, 3600])})

@@ -78,7 +78,7 @@ class Sample(NamedTuple):
     time: float
     free_bytes: dict[str, int]
     step_bytes: dict[str, int]
-    needed_bytes: list[dict[str, int]]  # For each waiting job, as the controller sees it.
+    needed_bytes: dict[str, dict[str, int]]  # By waiting job, as the controller sees it.
 
 
 class SmallDiskWorld(World):
@@ -141,7 +141,7 @@ class SmallDiskWorld(World):
 
     def _take_sample(self):
         step_bytes = defaultdict(int)
-        needed_bytes = []
+        needed_bytes = {}
         for controller in self.list_serving_controllers():
             coordinator = controller.coordinator
             for job_id, machine in coordinator.jobs.items():
@@ -150,11 +150,11 @@ class SmallDiskWorld(World):
                         count_chunks(chunks) * self.get_state_bytes(job_id) / CHUNK_COUNT
                     )
             disks = coordinator.table.disks
-            for shortage in disks.shortages.values():
+            for job_id, shortage in disks.shortages.items():
                 needs = shortage.needed_bytes.items()
-                needed_bytes.append(
-                    {m.node.name: n for d, n in needs for m in disks.list_members(d)}
-                )
+                needed_bytes[job_id] = {
+                    m.node.name: n for d, n in needs for m in disks.list_members(d)
+                }
         names = [name for name, agent in self.agents.items() if agent.is_responsive]
         free_bytes = {name: self.disks[name].count_free_bytes() for name in names}
         self._samples.append(Sample(self.queue.now, free_bytes, step_bytes, needed_bytes))
@@ -184,25 +184,22 @@ class SmallDiskWorld(World):
         return {*due_steps[::-1][:count], *(step for step in settings.keep_steps if step < stop)}
 
     def _check_release(self, job_id, keys):
-        """Require that a job has waited for the whole delay, and needs each of `keys` to go."""
+        """Require that the job has waited for the whole delay, and needs each of `keys` to go."""
         now = self.queue.now
-        is_repeated = any(time < now - REPORT_SECONDS for time, _, _ in self.released)
+        is_repeated = any(other_id == job_id for _, other_id, _ in self.released)
         seconds = self.timeouts.exclusion_seconds if is_repeated else self.release_seconds
-        records = self.checker.records
-        waiting_bytes = [
-            self.get_state_bytes(other_id)
-            for other_id, time in self.committed_at.items()
-            if other_id in records and records[other_id].state != "finished"
-            if now - time >= seconds - SAMPLE_SECONDS
-        ]
-        require(waiting_bytes, f"release: no job has waited for {seconds} s")
+        waited_seconds = now - self.committed_at[job_id]
+        is_waiting = self.checker.records[job_id].state != "finished"
+        is_due = is_waiting and waited_seconds >= seconds - SAMPLE_SECONDS
+        require(is_due, f"release: the job has not waited for {seconds} s")
+        state_bytes = self.get_state_bytes(job_id)
         samples = [item for item in self._samples if item.time > now - seconds + SAMPLE_SECONDS]
         recent = [item for item in self._samples if item.time > now - REPORT_SECONDS]
         ample_names = {
             name
             for name in self.agents
             if all(
-                item.free_bytes.get(name, 0) > 2.1 * max(waiting_bytes) + 3 * item.step_bytes[name]
+                item.free_bytes.get(name, 0) > 2.1 * state_bytes + 3 * item.step_bytes[name]
                 for item in samples + recent
             )
             if not self.disks[name].is_full
@@ -219,7 +216,7 @@ class SmallDiskWorld(World):
                 sample.free_bytes[name] + sum(held_bytes[name, k] for k in keys if k != key)
                 < needed[name] + 2 * sample.step_bytes[name] + len(keys)
                 for sample in recent
-                for needed in sample.needed_bytes
+                for needed in [sample.needed_bytes.get(job_id, {})]
                 for name in needed.keys() & sample.free_bytes.keys()
                 if held_bytes[name, key]
             )

@@ -8,7 +8,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.status import build_job_status
 from soapstone.controller.replication.placement import add_recorded_holders
 from soapstone.controller.replication.retention import find_backup_pin
-from soapstone.controller.resident.admission import count_optional_bytes, count_stored_bytes
+from soapstone.controller.resident.admission import count_stored_bytes
 from soapstone.protocol.archive import (
     ArchiveEntry,
     HolderGroup,
@@ -46,7 +46,6 @@ def build_entry(machine: JobMachine) -> ArchiveEntry:
         keys=tuple(stored.checkpoint.key for stored in record.list_checkpoints()),
         groups=_group_holders(machine),
         stored_bytes=count_stored_bytes(machine),
-        optional_bytes=count_optional_bytes(machine),
         ancestors=record.ancestors,
         examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
         status=encode(build_job_status(record, machine)),

@@ -19,7 +19,6 @@ class ArchiveIndex:
     def __init__(self) -> None:
         self.entries: dict[str, ArchiveEntry] = {}
         self.job_ids_by_holder: dict[str, set[str]] = defaultdict(set)
-        self.optional_bytes: dict[str, int] = {}  # By job id, for the entries that have any.
         self.cursor = ""
         self.is_complete = True
         self._listed: list[ArchiveEntry] = []
@@ -35,8 +34,6 @@ class ArchiveIndex:
             insort(self._end_keys, entry.get_end_key())
         if entry.state == "failed":
             insort(self._failure_keys, entry.get_end_key())
-        if entry.optional_bytes:
-            self.optional_bytes[entry.job_id] = entry.optional_bytes
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].add(entry.job_id)
@@ -50,7 +47,6 @@ class ArchiveIndex:
             del self._end_keys[bisect_left(self._end_keys, entry.get_end_key())]
         if entry.state == "failed":
             del self._failure_keys[bisect_left(self._failure_keys, entry.get_end_key())]
-        self.optional_bytes.pop(job_id, None)
         for group in entry.groups:
             for name in group.holders:
                 self.job_ids_by_holder[name].discard(job_id)

@@ -83,7 +83,7 @@ class Coordinator:
             environment, membership, self.table, self.queue, self.verdicts
         )
         self._link_survey = LinkSurvey(environment, timeouts, membership)
-        self._disk_relief = DiskRelief(environment, timeouts, membership, self.table, self.archive)
+        self._disk_relief = DiskRelief(environment, timeouts, membership, self.table)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self.isolation = Isolation()
         self._log_id = log_id

@@ -1,23 +1,21 @@
-"""Makes room for the runs that wait for disk space, among the stored steps of all jobs.
+"""Makes room for the runs that wait for disk space, by moving any job's copies.
 
-An optional step is released only if a disk has been short for the shortage's whole delay, no move
-of copies ends that, the releases together do, and none of them could be left out.
+A job releases its own optional steps, and never another job's: only if a disk has been short for
+the shortage's whole delay, no move ends that, the releases together do, and none could be left out.
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
-from heapq import nlargest
+from collections.abc import Sequence
 from math import inf
 from typing import NamedTuple
 
-from soapstone.controller.archive.archiver import MIN_IDLE_SECONDS, Archiver
 from soapstone.controller.environment import Environment
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.nodes.disk_account import DiskBytes, Remedy, Shortage
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.replication.offload import OffloadPlanner
 from soapstone.controller.replication.optional_steps import list_optional_steps, release_steps
-from soapstone.controller.replication.placement import COPY_COUNT, count_margin_bytes
+from soapstone.controller.replication.placement import count_margin_bytes
 from soapstone.controller.replication.survey import Availability
 from soapstone.controller.replication.trimming import Trim
 from soapstone.controller.resident.table import JobTable
@@ -25,7 +23,6 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import StoredCheckpoint
 
-MAX_RESTORED_JOB_COUNT = 64
 # A move leaves this part of the waiting run's need free on its target, up to the disk's margin.
 MARGIN_FRACTION = 0.05
 
@@ -68,14 +65,12 @@ class DiskRelief:
         timeouts: Timeouts,
         membership: Membership,
         table: JobTable,
-        archive: Archiver,
     ) -> None:
         self._environment = environment
         self._timeouts = timeouts
         self._membership = membership
         self._table = table
         self._disks = table.disks
-        self._archive = archive
         self._unconfirmed: list[Release] = []  # Those that the metadata store has yet to confirm.
         self._released_at: dict[str, float] = {}  # By disk.
         self._changed_at: dict[str, float] = {}  # By disk, the time of the last move or release.
@@ -84,7 +79,6 @@ class DiskRelief:
         """Examine the shortages that are due, and forget those of jobs that no longer wait."""
         now = self._environment.get_time()
         timeouts = self._timeouts
-        self._disks.archived_optional_bytes = sum(self._archive.index.optional_bytes.values())
         for release in self._unconfirmed:
             self._released_at |= dict.fromkeys(release.held_bytes, now)
         self._unconfirmed = [item for item in self._unconfirmed if self._is_unconfirmed(item)]
@@ -95,7 +89,7 @@ class DiskRelief:
             elif age_seconds < timeouts.silence_seconds and now >= shortage.remedy_due_at:
                 shortage.remedy = self._relieve_shortage(self._table.jobs[job_id], shortage)
                 is_pending = shortage.remedy is Remedy.PENDING
-                seconds = timeouts.heartbeat_seconds if is_pending else MIN_IDLE_SECONDS / 2
+                seconds = timeouts.heartbeat_seconds if is_pending else timeouts.repair_seconds
                 shortage.remedy_due_at = now + seconds
 
     def _is_unconfirmed(self, release: Release) -> bool:
@@ -108,8 +102,6 @@ class DiskRelief:
     def _relieve_shortage(self, waiting: JobMachine, shortage: Shortage) -> Remedy:
         now = self._environment.get_time()
         missing_bytes = shortage.missing_bytes
-        for job_id in shortage.resident_ids:
-            self._archive.load_job(job_id)
         members = [member for disk in missing_bytes for member in self._disks.list_members(disk)]
         job_ids = set().union(*(member.job_ids for member in members))
         machines = [machine for key, machine in self._table.jobs.items() if key in job_ids]
@@ -127,12 +119,8 @@ class DiskRelief:
         shortage.optional_bytes = Counter()
         for candidate in candidates:
             shortage.optional_bytes.update(candidate.held_bytes)
-        ended = (item.machine for item in candidates if not item.machine.is_active)
-        shortage.resident_ids |= job_ids & {machine.record.job_id for machine in ended}
-        if lacking_bytes := unmoved_bytes - shortage.optional_bytes:
-            is_counting = any(m.record.pins and not m.replicas.is_surveyed for m in machines)
-            is_counting |= self._restore_jobs(shortage, job_ids, lacking_bytes)
-            return Remedy.RELEASE if is_counting else Remedy.NONE
+        if unmoved_bytes - shortage.optional_bytes:
+            return Remedy.NONE
         started_at = shortage.started_at
         due = [
             disk
@@ -201,57 +189,23 @@ class DiskRelief:
                 )
         return Remedy.PENDING
 
-    def _list_releases(self, waiting: JobMachine) -> list[Release]:
-        """Return the optional steps of all jobs in the order in which they yield.
+    def _list_releases(self, machine: JobMachine) -> list[Release]:
+        """Return the optional steps of `machine` in the order in which they yield."""
+        record = machine.record
+        if not (record.pins and record.latest and _has_known_copies(machine)):
+            return []
+        availability = machine.replicas.survey.get_availability(record.latest.checkpoint)
+        if availability is not Availability.AVAILABLE:
+            return []  # `rebuild` may need any of them.
+        steps = list_optional_steps(machine.settings, record)
+        return [Release(machine, item, machine.space.count_held_bytes(item)) for item in steps]
 
-        Those of the job that has the most come first, so that no job loses all while another keeps
-        many. The `waiting` job loses its own before another job with as many.
-        """
-        ranked = []
-        for machine in self._table.jobs.values():
-            record = machine.record
-            if not (record.pins and record.latest and _has_known_copies(machine)):
-                continue
-            availability = machine.replicas.survey.get_availability(record.latest.checkpoint)
-            if availability is not Availability.AVAILABLE:
-                continue  # `rebuild` may need any of them.
-            with machine.isolate_errors():
-                steps = list_optional_steps(machine.settings, record)
-                for index, stored in enumerate(steps):
-                    release = Release(machine, stored, machine.space.count_held_bytes(stored))
-                    ranked.append(((index - len(steps), machine is not waiting), release))
-        return [release for _, release in sorted(ranked, key=lambda item: item[0])]
-
-    def _release_steps(self, releases: Sequence[Release], waiting: JobMachine) -> None:
-        for machine, stored, _ in releases:
-            release_steps(machine.writer, {stored.checkpoint.key})
-            cause = "its next step" if machine is waiting else "another job's next step"
-            message = f"step {stored.step} is no longer kept, because {cause} lacks disk space"
+    def _release_steps(self, releases: Sequence[Release], machine: JobMachine) -> None:
+        release_steps(machine.writer, {item.stored.checkpoint.key for item in releases})
+        for _, stored, _ in releases:
+            message = f"step {stored.step} is no longer kept, because the next one lacks disk space"
             machine.context.record_event("step_released", message, step=stored.step)
-        for machine in dict.fromkeys(release.machine for release in releases):
-            machine.writer.flush()
-            self._table.rotation.wake_jobs([machine.record.job_id])
-
-    def _restore_jobs(
-        self, shortage: Shortage, job_ids: Collection[str], lacking_bytes: DiskBytes
-    ) -> bool:
-        """Return whether the archived ones of `job_ids` may free `lacking_bytes`, and read some.
-
-        Reading waits for `exclusion_seconds`, in which the job may leave out the short disks.
-        """
-        index = self._archive.index
-        sizes = {key: size for key, size in index.optional_bytes.items() if key in job_ids}
-        needed_bytes = max(COPY_COUNT * max(lacking_bytes.values()), lacking_bytes.total())
-        if sum(sizes.values()) < needed_bytes:
-            return not index.is_complete
-        age_seconds = self._environment.get_time() - min(shortage.started_at.values())
-        is_due = age_seconds >= self._timeouts.exclusion_seconds
-        for job_id in nlargest(MAX_RESTORED_JOB_COUNT * is_due, sizes, key=sizes.__getitem__):
-            shortage.resident_ids.add(job_id)
-            self._archive.load_job(job_id)
-            if (needed_bytes := needed_bytes - sizes[job_id]) <= 0:
-                break
-        return True
+        machine.writer.flush()
 
 
 def _has_known_copies(machine: JobMachine) -> bool:

@@ -1,7 +1,7 @@
 """Lets a run start, or pass a kept step, only if its disks have room for its next two steps.
 
 A shortage is met in this order: `DiskRelief` moves copies, the job leaves out the short disks,
-`DiskRelief` releases optional steps, and the job waits in the queue or tries without the space.
+`DiskRelief` releases its optional steps, and it waits in the queue or tries without the space.
 """
 
 from collections import Counter
@@ -27,7 +27,7 @@ from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.retention import MAX_SHARE_RATIO, REQUIRED_FREE_STEPS
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.record import PROGRESS_PIN, JobState, Pin, Sizing, StoredCheckpoint
+from soapstone.protocol.record import PROGRESS_PIN, JobState, Pin, StoredCheckpoint
 from soapstone.spec.job import Resources
 
 # The space of a step with its indexes and padding, over that of its state.
@@ -98,13 +98,17 @@ class DiskSpace:
     def request_full_disks(
         self, resources: Resources, may_run: Callable[[Sequence[Member]], bool]
     ) -> None:
-        """Ask for space on as few full disks as the job needs until it `may_run` on the members."""
+        """Ask for space on as few full disks as the job needs until it `may_run` on the members.
+
+        Only a job that a fault has interrupted asks, since another may not get their nodes.
+        """
         context = self._context
         plan = self._plans.current
-        sizes = plan.outline if plan else context.writer.desired.sizing
+        sizes = plan.outline if plan else None
         members = context.membership.members.values()
         full = [member for member in members if member.is_disk_full and not member.is_leaving]
-        if sizes is None or not full or context.job_id in self._disks.blocked_ids:
+        is_next = self._is_interrupted and context.job_id not in self._disks.blocked_ids
+        if sizes is None or not (full and is_next):
             return
         optional_bytes = self._disks.shortages.get(context.job_id, Shortage()).optional_bytes
         full.sort(key=lambda item: -item.heartbeat.free_disk_bytes - optional_bytes[item.disk_name])
@@ -113,8 +117,6 @@ class DiskSpace:
         if count := next((n for n in counts if may_run([*writable, *full[:n]])), 0):
             node_count = min(len(writable) + count, resources.max_nodes or len(members))
             share_bytes = _count_share_bytes(sizes, node_count)
-            if not self._disks.claim_full_disks(context.job_id, self._is_interrupted, share_bytes):
-                return
             node_bytes = {member.node.name: share_bytes for member in full[:count]}
             self._check_space(self._count_needed_bytes(self._disks.sum_by_disk(node_bytes), sizes))
 
@@ -163,7 +165,9 @@ class DiskSpace:
     def can_replace_step(self, run: Run, kept: StoredCheckpoint) -> bool:
         """Return whether `run` has room to keep its newest step in place of `kept`."""
         step_bytes = self._disks.sum_by_disk(run.step_bytes)
-        return not self._lacks_space(run, step_bytes - self.count_held_bytes(kept))
+        if sum(pin.stored.step == kept.step for pin in self._context.writer.desired.pins) == 1:
+            step_bytes -= self.count_held_bytes(kept)
+        return not self._lacks_space(run, step_bytes)
 
     def observe_commit(self, run: Run, key: StateKey, previous_pins: Collection[Pin]) -> None:
         """Account for the committed state `key`, before the survey has forgotten released ones."""
@@ -210,7 +214,7 @@ class DiskSpace:
         is_freed = replaced is not None and replaced.checkpoint.key not in pinned
         return self.count_held_bytes(replaced) if replaced and is_freed else Counter()
 
-    def _count_needed_bytes(self, step_bytes: DiskBytes, sizes: PlanOutline | Sizing) -> DiskBytes:
+    def _count_needed_bytes(self, step_bytes: DiskBytes, sizes: PlanOutline) -> DiskBytes:
         """Return the free space for two steps and their log, of which the first replaces one."""
         record = self._context.writer.desired
         freed_bytes = self._count_freed_bytes()
@@ -342,7 +346,7 @@ class DiskSpace:
         return Counter()
 
 
-def _count_share_bytes(sizes: PlanOutline | Sizing, node_count: int) -> int:
+def _count_share_bytes(sizes: PlanOutline, node_count: int) -> int:
     """Return one holder's part of a step, if `node_count` nodes have equal shares."""
     return COPY_COUNT * sizes.state_bytes // max(COPY_COUNT, node_count)
 

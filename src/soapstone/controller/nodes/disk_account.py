@@ -35,13 +35,6 @@ class DiskDemand(NamedTuple):
     has_nodes: bool
 
 
-class StoredTotals(NamedTuple):
-    """The next step of each job that is without a run, and the bytes of all optional steps."""
-
-    paused_steps: dict[str, DiskBytes]
-    optional_bytes: int
-
-
 class OtherRuns(NamedTuple):
     """The runs of other jobs store `written_bytes` a step on a node, and need `reserved_bytes`."""
 
@@ -62,7 +55,7 @@ class Shortage:
     """A run that needs `needed_bytes` cannot start, because disks lack `missing_bytes`.
 
     Each of those disks has been short at every check since its time in `started_at`, and steps may
-    be released for it after `delay_seconds`. `optional_bytes` is what all releases would free.
+    be released for it after `delay_seconds`. `optional_bytes` is what the job could release.
     """
 
     needed_bytes: DiskBytes = field(default_factory=Counter)
@@ -73,7 +66,6 @@ class Shortage:
     remedy: Remedy = Remedy.PENDING
     remedy_due_at: float = -inf
     optional_bytes: DiskBytes = field(default_factory=Counter)
-    resident_ids: set[str] = field(default_factory=set)  # Ended jobs that must not be archived.
 
 
 class _RunSpace(NamedTuple):
@@ -87,7 +79,8 @@ class DiskAccount:
     """What each job takes, needs and has claimed of the disks of `membership`.
 
     `shortages` are by job id, oldest first. The queue has refused `blocked_ids` for lack of space
-    or quota, so nothing is released for those.
+    or quota, so those release nothing. `estimate_paused_steps` returns the next step of each
+    unfinished job without a run.
     """
 
     def __init__(
@@ -95,22 +88,20 @@ class DiskAccount:
         environment: Environment,
         timeouts: Timeouts,
         membership: Membership,
-        count_stored_totals: Callable[[], StoredTotals] = lambda: StoredTotals({}, 0),
+        estimate_paused_steps: Callable[[], dict[str, DiskBytes]] = dict,
     ) -> None:
         self.shortages: dict[str, Shortage] = {}
         self.blocked_ids: frozenset[str] = frozenset()
-        self.archived_optional_bytes = 0
         self._environment = environment
         self._timeouts = timeouts
         self._membership = membership
-        self._count_stored_totals = count_stored_totals
-        self._stored_totals = (-inf, StoredTotals({}, 0))
+        self._estimate_paused_steps = estimate_paused_steps
+        self._paused_steps: tuple[float, dict[str, DiskBytes]] = (-inf, {})
         self._members_by_disk: tuple[int, dict[str, list[Member]]] = (-1, {})
         self._runs: dict[str, _RunSpace] = {}
         self._written_bytes: Counter[str] = Counter()  # The sums over `_runs`.
         self._reserved_bytes: DiskBytes = Counter()
         self._admitted_ids: set[str] = set()
-        self._full_disk_claim: tuple[tuple[bool, int], str, float] | None = None
         self._avoided_disks: dict[str, DiskBytes] = {}
         self._deferrals: dict[str, tuple[float, DiskBytes]] = {}
 
@@ -175,7 +166,10 @@ class DiskAccount:
 
     def count_paused_bytes(self, disk_name: str, excluded_job_id: str) -> int:
         """Return the largest next step on `disk_name` of another job without a run."""
-        steps = self._get_stored_totals().paused_steps
+        now = self._environment.get_time()
+        if now - self._paused_steps[0] >= CACHE_SECONDS:
+            self._paused_steps = now, self._estimate_paused_steps()
+        steps = self._paused_steps[1]
         others = (sizes for job_id, sizes in steps.items() if job_id != excluded_job_id)
         return max((sizes[disk_name] for sizes in others), default=0)
 
@@ -222,22 +216,6 @@ class DiskAccount:
         shortage.checked_at = now
         return shortage
 
-    def claim_full_disks(self, job_id: str, is_interrupted: bool, share_bytes: int) -> bool:
-        """Return whether `job_id` is the one job for which room is made on full disks.
-
-        The queue cannot tell which job will get their nodes. A job that `is_interrupted` by a fault
-        comes first, and then the one with the least `share_bytes`.
-        """
-        now = self._environment.get_time()
-        claim = (not is_interrupted, share_bytes), job_id, now
-        rank, other_id, claimed_at = self._full_disk_claim or claim
-        if other_id != job_id and now < claimed_at + self._timeouts.silence_seconds:
-            if rank <= claim[0]:
-                return False
-            self.shortages.pop(other_id, None)
-        self._full_disk_claim = claim
-        return True
-
     def describe_missing(self, missing_bytes: DiskBytes) -> str:
         """Return the reason of a job that waits for `missing_bytes`."""
         names = [item.node.name for disk in missing_bytes for item in self.list_members(disk)]
@@ -281,11 +259,10 @@ class DiskAccount:
         return demand.has_started and (demand.has_nodes or demand.job_id in self._admitted_ids)
 
     def count_claimable_bytes(self) -> int:
-        """Return the free space of the disks that can store, and that of the optional steps."""
+        """Return the free space of the disks that can store."""
         members = self._membership.list_writable()
         free_bytes = {member.disk_name: member.heartbeat.free_disk_bytes for member in members}
-        optional_bytes = self._get_stored_totals().optional_bytes + self.archived_optional_bytes
-        return sum(free_bytes.values()) + optional_bytes
+        return sum(free_bytes.values())
 
     def admit_jobs(self, demands: Sequence[DiskDemand]) -> dict[str, str]:
         """Return, by job id, why a job must wait for disk space. `demands` are in order.
@@ -310,9 +287,3 @@ class DiskAccount:
             if reason := self.explain_deferral(job_id):
                 reasons[job_id] = reason
         return reasons
-
-    def _get_stored_totals(self) -> StoredTotals:
-        now = self._environment.get_time()
-        if now - self._stored_totals[0] >= CACHE_SECONDS:
-            self._stored_totals = now, self._count_stored_totals()
-        return self._stored_totals[1]

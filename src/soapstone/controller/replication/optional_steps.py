@@ -1,4 +1,4 @@
-"""The stored steps that the controller has chosen to keep, which yield to a job's next step.
+"""The stored steps that the controller has chosen to keep, which yield to their job's next step.
 
 A step that a user has named never does: by `keep_latest`, `keep_steps` or a pin, or as the newest
 one of `keep_every`. Nor does one that a backup, a reader or a recomputation may need.

@@ -9,7 +9,6 @@ from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.nodes.disk_account import DiskDemand
 from soapstone.controller.replication import retention
-from soapstone.controller.replication.optional_steps import list_optional_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Sizing
 from soapstone.protocol.registry import Limits, Registry
@@ -52,16 +51,6 @@ def count_stored_bytes(machine: JobMachine) -> int:
         )
         byte_count = len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes
     return COPY_COUNT * byte_count
-
-
-def count_optional_bytes(machine: JobMachine) -> int:
-    """Return the disk space of both copies of the steps that yield to another job's next step."""
-    byte_count = 0
-    if machine.record.pins and not machine.context.is_sealed:
-        with machine.isolate_errors():
-            steps = list_optional_steps(machine.settings, machine.record)
-            byte_count = COPY_COUNT * len(steps) * _get_sizes(machine).state_bytes
-    return byte_count
 
 
 def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline, record: JobRecord | None = None) -> int:

@@ -12,14 +12,13 @@ from soapstone.controller.environment import (
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.sealing import seal_job
 from soapstone.controller.job_context import JobContext
-from soapstone.controller.nodes.disk_account import DiskAccount, DiskBytes, StoredTotals
+from soapstone.controller.nodes.disk_account import DiskAccount, DiskBytes
 from soapstone.controller.nodes.membership import Membership
 from soapstone.controller.records.lost_blobs import drop_lost_blobs
 from soapstone.controller.records.writer import RecordWriter
 from soapstone.controller.replication.retention import (
     MAX_SHARE_RATIO,
 )
-from soapstone.controller.resident.admission import count_optional_bytes
 from soapstone.controller.resident.changes import (
     MissingWorkers,
     list_record_events,
@@ -60,7 +59,7 @@ class JobTable:
         # Rises whenever a job comes or goes or its record is confirmed, except for changes within
         # a state after a commit.
         self.listing_version = 0
-        self.disks = DiskAccount(environment, timeouts, membership, self._count_stored_totals)
+        self.disks = DiskAccount(environment, timeouts, membership, self._estimate_paused_steps)
         self.rotation = JobRotation(membership)
         self.missing_workers = MissingWorkers(membership)
         self._controller_name = controller_name
@@ -153,14 +152,14 @@ class JobTable:
             context.writer.update(state="failed", reason=reason)
             return JobMachine(*arguments)
 
-    def _count_stored_totals(self) -> StoredTotals:
-        machines = {key: machine for key, machine in self.jobs.items() if machine.record.latest}
-        paused_steps = {
+    def _estimate_paused_steps(self) -> dict[str, DiskBytes]:
+        """Return the space of the next step of each unfinished job with a commit and no run."""
+        return {
             job_id: _estimate_step_bytes(machine)
-            for job_id, machine in machines.items()
-            if machine.run is None and machine.record.state not in FINAL_STATES
+            for job_id, machine in self.jobs.items()
+            if machine.record.latest and machine.run is None
+            if machine.record.state not in FINAL_STATES
         }
-        return StoredTotals(paused_steps, sum(map(count_optional_bytes, machines.values())))
 
 
 def _estimate_step_bytes(machine: JobMachine) -> DiskBytes:
