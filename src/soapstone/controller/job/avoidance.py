@@ -30,6 +30,8 @@ class Avoidance:
         self._context = context
         self._link_inputs: tuple[object, ...] = ()
         self._exclusions: list[list[str]] = []
+        self._redundancy_inputs: tuple[object, ...] = ()
+        self._is_redundant = True  # The result of `_keeps_redundancy` for those inputs.
         self._links = context.membership.failed_links.links
         self._network_names: set[str] = set()  # Those of `_ends_at` that a link may have failed.
         self._suspicions: Counter[str] = Counter()
@@ -193,10 +195,16 @@ class Avoidance:
 
     def _keeps_redundancy(self, omitted_names: Collection[str]) -> bool:
         """Return whether copies span as many hosts and racks without `omitted_names`."""
-        nodes = self._context.membership.list_usable()
-        others = [node for node in nodes if node.name not in omitted_names]
-        counters = (count_hosts, count_racks)
-        return all(count(others) >= min(COPY_COUNT, count(nodes)) for count in counters)
+        membership = self._context.membership
+        if (inputs := (membership.version, set(omitted_names))) != self._redundancy_inputs:
+            nodes = membership.list_usable()
+            others = [node for node in nodes if node.name not in omitted_names]
+            self._is_redundant = all(
+                count(others) >= min(COPY_COUNT, count(nodes))
+                for count in (count_hosts, count_racks)
+            )
+            self._redundancy_inputs = inputs
+        return self._is_redundant
 
     def _is_idle(self, member: Member) -> bool:
         worker = member.heartbeat.worker

@@ -222,6 +222,8 @@ def _select_best_linked(targets: list[Member], holders: Sequence[str]) -> list[M
 
     A link may have failed in a direction that is yet to be probed, or been repaired since.
     """
+    if not (targets and targets[0].failed_links.links):
+        return targets
     reaching = [member for member in targets if member.reaches_any(holders)]
     linked = [
         member

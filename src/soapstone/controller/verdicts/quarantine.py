@@ -90,7 +90,8 @@ class Quarantines:
         current = self._membership.checks.clean_times
         if current.items() <= stored.items() or not self._membership.have_joins_settled():
             return
-        if not any(machine.is_active for machine in self._table.jobs.values()) or any(
+        newest_first = reversed(self._table.jobs.values())  # Few old jobs are active.
+        if not any(machine.is_active for machine in newest_first) or any(
             name not in stored or time - stored[name] > CLEAN_TIME_INTERVAL_SECONDS
             for name, time in current.items()
         ):
