@@ -344,6 +344,9 @@ def test_a_run_waits_for_the_report_of_space_that_a_copy_took(equal_shares, dela
         send_delayed()
     world.run_until(lambda: machine.run is not None)
     assert max(map(count_stored_chunks, holders)) < CHUNK_COUNT  # Space was freed first.
+    for name in holders:
+        free_fraction = 1.5 - count_stored_chunks(name) / CHUNK_COUNT
+        assert free_fraction >= count_chunks(machine.run.holdings[name]) / CHUNK_COUNT
 
 
 def test_a_holder_of_few_large_chunks_gets_the_space_of_its_next_step(monkeypatch):

@@ -53,9 +53,10 @@ def test_no_run_starts_with_a_share_that_its_only_partner_cannot_hold():
     assert "free disk space on" in world.get_status(job_id).reason
 
 
-def test_the_kept_steps_of_a_shrunk_job_leave_room_for_its_next_step():
+@pytest.mark.parametrize("keep_every", [1, 3])
+def test_the_kept_steps_of_a_shrunk_job_leave_room_for_its_next_step(keep_every):
     world = World(seed=1, node_count=6)
-    job_id = start_job(world, 48, 1000, checkpoint=Checkpoint(keep_every=3))
+    job_id = start_job(world, 16 * keep_every, 1000, checkpoint=Checkpoint(keep_every=keep_every))
     hold_job(world, job_id)
     world.queue.run_for(30)
     disks = [LimitedDisk(agent, job_id, 0) for agent in world.agents.values()]
