@@ -45,7 +45,9 @@ Single runs of a model of 2 layers and width 256, on one-core nodes that shared 
 | Disk writes, 4 MB/s | 3 of 4, search | 3 | 0.71, 3.0, 0.74 |
 | Token reads, 20 to 200 ms | 3 of 3, search | 4 | 0.82, 3.5, 0.86 |
 
-The 0.99 s had no measured delay, and was not explained. The CPU rows without a plan file are of the last version but for its handling of idle workers; the others are of earlier ones.
+That pipeline missed the aim in two further runs too, with 1.24 s after 0.54 and 0.94 s after 0.67. The right node was out, but the repair chose micro-batches of 128 tokens instead of 1,024. Its nodes had charged
+the whole shared machine's load to their traffic, at 308 s a GB, and predicted 5 s a step. A replacement that keeps the whole plan would avoid that; I did not try it.
+The CPU rows without a plan file are of the last versions of the rule, and the others of earlier ones.
 
 - A corpus server that was ten times slower for all nodes moved no job of two workers. A job of one worker moved once, and released its first node four steps later.
 - Stopping a random node for 0.1 to 1.5 s, about every 2 s, caused no restart of three workers in 180 s.
@@ -59,7 +61,7 @@ The 0.99 s had no measured delay, and was not explained. The CPU rows without a 
 |---|---|
 | A CPU's rate alone | The embedding's stage of a tiny pipeline ran at 30% on any node. Without preemption, only time beyond half of the median worker's now counts. |
 | The planner's speed of a CPU | It excuses as much preemption as the step's traffic can cause, so a node with a tenth of its core seemed to have 30%. Routing then took its share away, which ended the evidence. It stayed for 10 to over 20 steps. The share of its core by the clock, and the idle probe, now count. |
-| The simulation as the only judge | It predicted 6.7 s with an idle node and 4.1 s with the slow link, where steps took 0.7 and 1.5 s. The hosts' costs of traffic were probably measured under load. It also expected routing to hide a CPU that doubled the step. The measured delay now counts too. |
+| The simulation as the only judge | It predicted 6.7 s with an idle node and 4.1 s with the slow link, where steps took 0.7 and 1.5 s. The costs of traffic had been measured under load. It also expected routing to hide a CPU that doubled the step. The measured delay now counts too. |
 | A factor of five, and 3 s of lost time | A link that was ten times slower took five steps before its first trial. A step of 1.5 times the usual length now suffices too, and 1.5 s. |
 | One slow step of 20 s suffices for a CPU | One stall of a job with steps of 2 s evicted a node in the simulation. The step must be long without the delay. |
 | Trials that pause only after a failure | Bursts of load on all nodes moved a job of one worker twice in 25 s. Three trials in a few minutes now pause too. |
