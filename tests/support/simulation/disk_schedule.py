@@ -119,6 +119,7 @@ class DiskSchedule(ProcessFaults):
         world = self.world
         records = world.checker.records
         healed_at = self.queue.now
+        excused_at = dict.fromkeys(world.jobs, 0.0)  # The last commit while each was queued.
         while job_ids := [key for key in world.jobs if records[key].state not in FINAL_STATES]:
             for job_id in job_ids:
                 if records[job_id].is_held:
@@ -126,9 +127,10 @@ class DiskSchedule(ProcessFaults):
             self.queue.run_for(1.0)
             ended_at = [world.committed_at[key] for key in world.jobs.keys() - job_ids]
             for job_id in job_ids:
-                progressed_at = max(healed_at, world.committed_at[job_id], *ended_at)
                 if records[job_id].state == "queued":
-                    progressed_at = max(healed_at, *world.committed_at.values())
+                    excused_at[job_id] = max(world.committed_at.values())
+                own_times = world.committed_at[job_id], excused_at[job_id]
+                progressed_at = max(healed_at, *own_times, *ended_at)
                 waited_seconds = self.queue.now - progressed_at
                 if waited_seconds > 1.2 * world.release_seconds and not self._can_fit(job_id):
                     self._run_command(job_commands.cancel_job, job_id)
