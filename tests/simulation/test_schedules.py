@@ -48,7 +48,7 @@ def remove_fsync(monkeypatch):
 
 
 def commit_on_one_copy(monkeypatch):
-    def choose_own_node(owners, candidates, previous, share_bytes):
+    def choose_own_node(owners, *_):
         return {node.name: node.name for node in owners}
 
     monkeypatch.setattr(partners, "choose_partners", choose_own_node)
