@@ -1,5 +1,8 @@
 """The store's decisions."""
 
+import itertools
+from unittest.mock import Mock
+
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import Fence, Holding
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
@@ -45,3 +48,22 @@ def test_chunk_is_lost_only_with_its_last_copy():
     assert not ledger.set_validity(first, 1, False)
     inventory = ledger.build_inventory(Fence(job_id=JOB_ID, generation=1))
     assert inventory.holdings == (Holding(key, ((0, 1), (2, 3))),)
+
+
+def test_a_state_costs_one_walk_of_its_own_chains(monkeypatch):
+    group_count = 8
+    ledger = Ledger(StoreRecord(1))
+    keys = [StateKey(step, 1) for step in range(100, 2100, 100)]
+    for key, group in itertools.product(keys, range(group_count)):
+        for age in range(group + 1):
+            segment_id = SegmentId(StateKey(key.step - age, 1), group)
+            ledger.add_segment(segment_id, [group], [group] if age < group else [])
+    get_previous_key = Mock(wraps=ledger._get_previous_key)
+    monkeypatch.setattr(ledger, "_get_previous_key", get_previous_key)
+    holding = ledger.get_holding(keys[0])
+    assert holding.chunks == ((0, group_count),)
+    assert len(ledger.find_discardable(holding)) == group_count
+    assert get_previous_key.call_count <= group_count
+    get_previous_key.reset_mock()
+    assert ledger.remove_obsolete(build_retain(1, keys[-1], tuple(keys))) == []
+    assert get_previous_key.call_count <= len(keys) * group_count

@@ -5,7 +5,6 @@ The caller makes each change durable before it applies it here: a `StoreRecord` 
 """
 
 from bisect import insort
-from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -115,8 +114,8 @@ class Ledger:
 
     def remove_obsolete(self, retain: Retain) -> list[SegmentId]:
         """Remove and return the segments to delete, once the record for `retain` is durable."""
-        retained = [segment for segment in self.valid_chunks if not retain.is_obsolete(segment.key)]
-        needed = self._find_needed_segments(retained)
+        keys = [key for key in self._segments if not retain.is_obsolete(key)]
+        needed = self._find_needed_segments([s for key in keys for s in self._segments[key]])
         obsolete = [segment_id for segment_id in self.valid_chunks if segment_id not in needed]
         for segment_id in obsolete:
             self.remove_segment(segment_id)
@@ -133,12 +132,12 @@ class Ledger:
 
     def find_discardable(self, holding: Holding) -> dict[SegmentId, frozenset[int]]:
         """Return, by segment, the chunks of `holding` that no later state builds on."""
+        if any(segment_id.key > holding.key for segment_id in self._unreadable_segments):
+            return {}
         numbers = set(iterate_chunks(holding.chunks))
-        for segment_id, logged in self._logged_chunks.items():
-            if segment_id in self._unreadable_segments and segment_id.key > holding.key:
-                return {}
-            if self._get_previous_key(segment_id.key) == holding.key:
-                numbers -= logged
+        for key, segment_ids in self._segments.items():
+            if key.step == holding.key.step + 1 and self._get_previous_key(key) == holding.key:
+                numbers -= self._merge_logged_chunks(segment_ids)
         listed = {s: self._listed_chunks[s] & numbers for s in self._segments.get(holding.key, ())}
         return {segment_id: chunks for segment_id, chunks in listed.items() if chunks}
 
@@ -194,16 +193,13 @@ class Ledger:
 
     def list_holdings(self) -> tuple[Holding, ...]:
         """Return the available chunks of every state."""
-        chunks_by_key: dict[StateKey, set[int]] = defaultdict(set)
-        for segment_id, chunks in self.valid_chunks.items():
-            chunks_by_key[segment_id.key] |= chunks
-        for key, chunks in chunks_by_key.items():
-            chunks -= self.find_unavailable(key, chunks)
-        return tuple(Holding(k, build_ranges(c)) for k, c in chunks_by_key.items() if c)
+        keys = dict.fromkeys(segment_id.key for segment_id in self.valid_chunks)
+        return tuple(holding for holding in map(self.get_holding, keys) if holding.chunks)
 
     def get_holding(self, key: StateKey) -> Holding:
         """Return the available chunks of the state `key`."""
-        return next((item for item in self.list_holdings() if item.key == key), Holding(key, ()))
+        chunks = set[int]().union(*(self.valid_chunks[s] for s in self._segments.get(key, ())))
+        return Holding(key, build_ranges(chunks - self.find_unavailable(key, chunks)))
 
     def build_inventory(self, fence: Fence) -> Inventory:
         """Return the answer to `fence`."""
@@ -221,16 +217,22 @@ class Ledger:
         generations = filter(None, map(self.base_generations.get, self._segments.get(key, ())))
         return StateKey(key.step - 1, next(generations, key.generation))
 
+    def _merge_logged_chunks(self, segment_ids: list[SegmentId]) -> frozenset[int]:
+        return frozenset().union(*map(self._logged_chunks.__getitem__, segment_ids))
+
     def _find_needed_segments(self, retained: list[SegmentId]) -> set[SegmentId]:
-        """Return `retained` and the segments of all their links, also those that seem corrupt."""
+        """Return `retained` and the segments of all their links, also those that seem corrupt.
+
+        `retained` has all segments of its states, so the chains of each state are walked once.
+        """
         needed, needed_keys = set(retained), {segment_id.key for segment_id in retained}
-        for head in retained:
-            key, chunks = head.key, self._logged_chunks[head]
+        for key in needed_keys.copy():
+            chunks = self._merge_logged_chunks(self._segments[key])
             while chunks and (key := self._get_previous_key(key)) in self._segments:
                 links = [s for s in self._segments[key] if chunks & self._listed_chunks[s]]
                 needed_keys.add(key)
                 needed.update(links)
-                chunks &= frozenset().union(*map(self._logged_chunks.__getitem__, links))
+                chunks &= self._merge_logged_chunks(links)
         for last in {segment_id.key for segment_id in self._unreadable_segments} & needed_keys:
             needed.update(self._segments[last], self._list_possible_links(last))
         return needed
