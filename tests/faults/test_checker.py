@@ -1,5 +1,6 @@
 """The checker accepts a correct record, and rejects each kind of violation."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from tests.support.faults.history import (
     Submitted,
     read_events,
 )
+from tests.support.faults.sample_log import LoggedSums, read_computed_samples
 from tests.support.jobs import build_tiny_job
 
 LIMIT_SECONDS = 10
@@ -244,3 +246,17 @@ def test_a_late_success_without_a_fault_is_rejected(events, sent_at, seconds, is
     request = Request("exporter", "export", sent_at, sent_at + seconds, Exported("a", 2, "digest2"))
     record = checker.Record([*events.values(), build_request(52, build_status(3)), request])
     assert any(checker.check_availability(record)) == is_violation
+
+
+@pytest.mark.parametrize("stage_count", [1, 2])
+def test_a_stage_that_logs_no_samples_is_rejected(events, tmp_path, stage_count):
+    reference = build_reference()
+    parts = {(stage, 0) for stage in range(stage_count)}
+    entries = [
+        LoggedSums("a", 1, step, 1, [(0, 0, *sample) for sample in item.samples], parts)
+        for step, item in reference.items()
+    ]
+    (tmp_path / "node0.samples").write_bytes(msgspec.json.Encoder().encode_lines(entries))
+    record = checker.Record(list(events.values()))
+    violations = checker.check_computed_samples(record, reference, read_computed_samples(tmp_path))
+    assert {violation.promise for violation in violations} == ({"P3"} if stage_count > 1 else set())

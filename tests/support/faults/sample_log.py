@@ -18,6 +18,7 @@ class LoggedSums(msgspec.Struct, array_like=True):
     """The (stage, rank, epoch, index) of each sample whose terms a node gives to a step.
 
     An overflow causes a higher `attempt`. The node may have computed them in earlier generations.
+    `parts` has each (stage, rank) of the whole plan, so that one which logs nothing is noticed.
     """
 
     job_id: str
@@ -25,6 +26,7 @@ class LoggedSums(msgspec.Struct, array_like=True):
     step: int
     attempt: int
     samples: list[tuple[int, int, int, int]]
+    parts: set[tuple[int, int]]
 
 
 def install_sample_log(node_directory: Path):
@@ -51,7 +53,10 @@ def install_sample_log(node_directory: Path):
         current.attempt += 1
         roles = kept_work._lowering.roles[start.node_index]
         samples = [(s, roles[s][1], *sample) for s, *sample in samples_by_ledger.get(ledger, ())]
-        entry = LoggedSums(start.job_id, start.generation, ledger.step, current.attempt, samples)
+        all_roles = kept_work._lowering.roles.values()
+        parts = {(stage, rank) for item in all_roles for stage, (_, rank) in item.items()}
+        key = start.job_id, start.generation, ledger.step
+        entry = LoggedSums(*key, current.attempt, samples, parts)
         with node_directory.with_suffix(".samples").open("ab") as log:
             log.write(b"\n" + msgspec.json.encode(entry))
         return original(kept_work, ledger)
@@ -69,6 +74,8 @@ def read_computed_samples(cluster_directory: Path):
             with contextlib.suppress(msgspec.DecodeError):  # A kill can truncate a line.
                 entry = msgspec.json.decode(line, type=LoggedSums)
                 parts = attempts[entry.job_id, entry.generation, entry.step][entry.attempt]
+                for part in entry.parts:
+                    parts.setdefault(part, [])
                 for stage, rank, epoch, index in entry.samples:
                     parts[stage, rank].append((epoch, index))
     return {key: dict(parts[max(parts)]) for key, parts in attempts.items()}
