@@ -12,10 +12,12 @@ import pytest
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.storage.client import StateReader
+from soapstone.storage.compaction import compact_logs
 from soapstone.storage.errors import ChunksUnavailableError, StoreWriteError
-from soapstone.storage.snapshots import SnapshotSchedule
+from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from soapstone.storage.writer import AppliedGradient
 from tests.support.planning import describe_job
+from tests.support.simulation.training import build_job
 from tests.support.store_operations import ALL_CHUNKS, copy_state
 from tests.support.stores import (
     JOB_ID,
@@ -283,3 +285,33 @@ def test_a_replay_that_misses_the_state_digest_is_refused(open_store, training, 
 def test_the_agent_imports_no_numba():
     code = "import sys, soapstone.node.agent; sys.exit('numba' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize("holder_names", ["ab", "ba"])
+@pytest.mark.parametrize("link_count", [2, 4])
+def test_a_restart_keeps_the_longer_chain_of_two_holders_within_the_interval(
+    open_store, training, holder_names, link_count
+):
+    stores = [open_store(name, 1) for name in holder_names]
+    key = training.write_chains(stores, link_count)
+    compacted = stores[holder_names.index("a")].store
+    compacted.apply_retain(build_retain(1, key))
+    compact_logs(compacted, build_retain(1, key), writes_snapshots=True)
+    assert {len(compacted.find_chain(JOB_ID, key, number)) for number in ALL_CHUNKS} == {1}
+    source = build_location(stores, key, ALL_CHUNKS)
+    start = SimpleNamespace(job_id=JOB_ID, source=source, holders=source.stores)
+    chains = select_extensible_chains(start, 4, ALL_CHUNKS, StateReader(source, SECRET).count_links)
+    assert chains == dict.fromkeys(ALL_CHUNKS, link_count)
+    schedule = SnapshotSchedule(build_job(50), key.step + 1, 4, dict.fromkeys(chains, 1), chains)
+    for _ in range(4):
+        key = training.write_step(stores, chains.keys() - schedule.list_logged_chunks(key.step + 1))
+        assert max(len(s.store.find_chain(JOB_ID, key, n)) for s in stores for n in chains) <= 4
+
+
+def test_a_restart_extends_no_chain_of_a_holder_that_does_not_answer(open_store, training):
+    stores = [open_store("a", 1), open_store("b", 1)]
+    source = build_location(stores, training.write_chains(stores, 2), ALL_CHUNKS)
+    start = SimpleNamespace(job_id=JOB_ID, source=source, holders=source.stores)
+    stores[1].close()
+    reader = StateReader(source, SECRET)
+    assert select_extensible_chains(start, 4, ALL_CHUNKS, reader.count_links) == {}

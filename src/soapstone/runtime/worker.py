@@ -107,6 +107,7 @@ class _Worker:
         self._step = link.start.step
         self._engine: Engine | None = None
         self._reader: StateReader | None = None
+        self._link_counts: dict[int, int] = {}
         self._writer: ConcurrentWriter | None = None
         self._recorder: _PeerRecorder | None = None
         self._mesh: Mesh | None = None
@@ -186,12 +187,11 @@ class _Worker:
             replaying_holder=min(start.holders, key=lambda name: name == own_name, default=None),
             wait_for_turn=self._pacer.wait_for_turn,
         )
-        chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.state.chunks.items()}
         stream_count = count_commit_streams(settings.thread_count, sum(sizes.values()))
         writer = self._writer = ConcurrentWriter(create_writer, engine.state.chunks, stream_count)
         self._snapshots = SnapshotSchedule(
-            job, start.step + 1, self._plan.snapshot_interval, sizes, chains
+            job, start.step + 1, self._plan.snapshot_interval, sizes, self._link_counts
         )
         engine.start(start.step, start.gradient_exponent, start.optimizer_scalars)
         # The engine's checksums are those of the loaded state only if that is unchanged after them.
@@ -279,6 +279,9 @@ class _Worker:
         def read_states(reader: StateReader) -> str:
             with reader:
                 reader.read_states(states)
+                self._link_counts = select_extensible_chains(
+                    start, self._plan.snapshot_interval, set(states), reader.count_links
+                )
                 return reader.compute_digest()
 
         try:  # A frozen holder must not delay the next generation.

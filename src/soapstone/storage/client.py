@@ -4,6 +4,7 @@ import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from typing import Any, Self
 
 import numpy as np
@@ -29,6 +30,7 @@ It returns the digest of a chain, the checksum of a part, or None for invalid by
 again for a chunk whose copy was invalid."""
 
 _PARALLEL_HOLDER_COUNT = 4
+_MAX_COUNT_SECONDS = 5.0  # A store counts links in memory, and no answer costs only snapshots.
 MAX_IDLE_CONNECTIONS = 8
 """A reader closes the least recently used of any further connections."""
 
@@ -37,8 +39,8 @@ class StateReader:
     """Reads from `location`, trying each holder of a chunk in turn. Calls must not overlap.
 
     A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
-    each chunk that has been read, `link_counts` the length of its chain, and `received_bytes` what
-    each holder has sent. `progress_count` rises within a chunk too.
+    each chunk that has been read, and `received_bytes` what each holder has sent.
+    `progress_count` rises within a chunk too.
     Replaying a chain with gradients imports Numba.
 
     A holder is asked to replay a chain itself if it failed here, or with `checks_replay`, at once.
@@ -57,7 +59,6 @@ class StateReader:
         self._checks_replay = checks_replay
         self.progress_count = 0
         self.digests: dict[int, str] = {}
-        self.link_counts: dict[int, int] = {}
         self.received_bytes: Counter[str] = Counter()
         self._location, self._timeout_seconds = location, timeout_seconds
         self._secret = secret if isinstance(secret, str) else secret.key
@@ -122,6 +123,18 @@ class StateReader:
     def read_chains(self, numbers: Sequence[int], receive_chain: ChunkReceiver) -> None:
         """Pass the chains of the chunks `numbers` to `receive_chain`, one at a time."""
         self._read_rounds(numbers, receive_chain, None, 1)
+
+    def count_links(self, holder: str, numbers: Sequence[int]) -> Sequence[int]:
+        """Return the chain length of each of `numbers` on `holder`, or 0 if it is unknown."""
+        location = self._location
+        address, seconds = location.stores[holder], min(self._timeout_seconds, _MAX_COUNT_SECONDS)
+        with (
+            suppress(OSError),
+            closing(open_connection(address, self._secret, messages.STORE_LABEL, seconds)) as peer,
+        ):
+            peer.send(messages.CountLinks(location.job_id, location.key, tuple(numbers)))
+            return tuple(peer.receive(messages.LinksCounted).link_counts)
+        return [0] * len(numbers)
 
     def _receive_state(
         self, state: ChunkState, number: int, start: messages.ChunkStart, fill: Fill
@@ -251,5 +264,5 @@ class StateReader:
                 return f"chunk {number} changed in transit"
             suspects.append(number)
             return f"chunk {number} changed in transit or in replay"
-        self.digests[number], self.link_counts[number] = end.digest, len(start.links) or 1
+        self.digests[number] = end.digest
         return None

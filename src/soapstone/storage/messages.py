@@ -138,6 +138,20 @@ class ChunksListed(StoreMessage, frozen=True):
     chunks: ChunkRanges
 
 
+class CountLinks(StoreMessage, frozen=True):
+    """Answer with `LinksCounted`."""
+
+    job_id: str
+    key: StateKey
+    numbers: tuple[NonNegativeInt, ...]
+
+
+class LinksCounted(StoreMessage, frozen=True):
+    """The length of the chain of each requested chunk, or 0 if the store has none."""
+
+    link_counts: tuple[int, ...]
+
+
 class ReadZeros(StoreMessage, frozen=True):
     """Send `ChunkStart` and `byte_count` zeros, for measuring the network."""
 

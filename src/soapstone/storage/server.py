@@ -49,6 +49,7 @@ _Request = (
     | messages.ReadChunks
     | messages.CheckChains
     | messages.ListChunks
+    | messages.CountLinks
     | messages.ReadZeros
     | messages.Echo
     | messages.FollowBackup
@@ -179,6 +180,13 @@ class StoreServer:
         if isinstance(request, messages.ListChunks):
             holding = self._store.get_holding(request.job_id, request.key)
             connection.send(messages.ChunksListed(holding.chunks))
+            return
+        if isinstance(request, messages.CountLinks):
+            chains = (
+                self._store.find_chain(request.job_id, request.key, n) for n in request.numbers
+            )
+            counts = tuple(sum(len(chunk.entry.links) for chunk in chain) for chain in chains)
+            connection.send(messages.LinksCounted(counts))
             return
         if isinstance(request, messages.Echo):
             connection.send(request)

@@ -1,6 +1,6 @@
 """Decides which of an owner's chunks are stored as snapshots, and which as gradients."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from soapstone.protocol.messages import StartWorker
 from soapstone.protocol.ranges import iterate_chunks
@@ -8,17 +8,25 @@ from soapstone.spec.checkpoint_steps import is_checkpoint_step
 from soapstone.spec.job import Job
 
 
-def select_extensible_chains(start: StartWorker, link_counts: Mapping[int, int]) -> dict[int, int]:
-    """Return the `link_counts` of the loaded chunks that both new holders have for this job.
+def select_extensible_chains(
+    start: StartWorker,
+    interval: int,
+    numbers: Collection[int],
+    count_links: Callable[[str, Sequence[int]], Sequence[int]],
+) -> dict[int, int]:
+    """Return the link counts of those of the chunks `numbers` that both new holders have.
 
-    If they are the minority, return none: they would keep the others' old links on the disk.
+    `count_links` asks one holder. The longer chain counts, since a store may compact its own.
+    If such chunks are the minority, return none: they would keep the others' old links on the disk.
     """
-    if start.source is None or start.source.job_id != start.job_id:
+    if start.source is None or start.source.job_id != start.job_id or interval == 1:
         return {}
     shards = [shard for shard in start.source.shards if start.holders.keys() <= set(shard.holders)]
-    held = {number for shard in shards for number in iterate_chunks(shard.chunks)}
-    chains = {number: count for number, count in link_counts.items() if number in held}
-    return chains if 2 * len(chains) >= len(link_counts) else {}
+    held = [n for shard in shards for n in iterate_chunks(shard.chunks) if n in numbers]
+    holder_counts = [count_links(holder, held) for holder in start.holders if held]
+    rows = zip(held, *holder_counts, strict=True)
+    chains = {number: max(counts) for number, *counts in rows if all(counts)}
+    return chains if 2 * len(chains) >= len(numbers) else {}
 
 
 class SnapshotSchedule:

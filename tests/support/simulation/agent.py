@@ -439,16 +439,20 @@ class Worker(Process):
             self.fail("load")
             return
         self.applied_step = self._start.step
-        counts = {c: self._agent.store.count_links(self.job_id, self._key, c) for c in self._values}
+        interval = self._world.snapshot_interval
         self._snapshots = SnapshotSchedule(
             self._job,
             self.applied_step + 1,
-            self._world.snapshot_interval,
+            interval,
             dict.fromkeys(self._values, 1),
-            select_extensible_chains(self._start, counts),
+            select_extensible_chains(self._start, interval, self._values, self._count_links),
         )
         digest = training.compute_digest(self._values, self.applied_step)
         self._report(messages.WorkerLoaded, partial_digest=digest)
+
+    def _count_links(self, holder, chunks):
+        store = self._world.find_store(self.name, holder)
+        return [store.count_links(self.job_id, self._key, c) if store else 0 for c in chunks]
 
     def _start_computing(self):
         if self.applied_step < self._job.last_step:
