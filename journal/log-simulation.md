@@ -71,7 +71,7 @@ definition of a limit would hide failures. `tests/known_issues/test_restore.py` 
 
 After these fixes, 5,000 seeds had no violation: 11,065 restores, 477 overrides, 19,226 submissions and 1,355 verdicts, in 51 CPU-minutes on a Zen 5.
 A later run, with a further check that stores keep only listed steps and their links, reported one seed of 5,000. There a pinned step needs a chain
-of four gradients after a recovery, and the check allows three. Nothing is lost or leaked; whether the chain or the check is wrong is open.
+of four gradients after a recovery, and the check allows three. Nothing is lost or leaked; [the chain was wrong](bugs/restart-extends-the-longer-chain.md).
 
 Seeds 100,000 to 104,999 at 095310ed had 10,666 restores, 423 overrides, 19,297 jobs and 1,285 verdicts, in 66 CPU-minutes on a Zen 4. None lost anything or showed the longer chain.
 Seeds 102,300 and 104,576 hang for one reason: an override without any witness, under a clock that was set back, begins a log whose epoch is below what the nodes promised to another log.
