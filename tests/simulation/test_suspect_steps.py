@@ -5,7 +5,7 @@ import pytest
 from soapstone.controller.archive import archiver
 from soapstone.controller.commands import job_commands, node_commands
 from soapstone.controller.commands.recomputation_commands import cancel_verification
-from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
+from soapstone.controller.nodes.check_ledger import CLEAN_RECOMPUTATION_COUNT
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.messages import StepWork
@@ -13,6 +13,7 @@ from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from tests.support.simulation.faulty_nodes import quarantine_node, start_job_on_faulty_node
 from tests.support.simulation.jobs import finish_job, hold_job
+from tests.support.simulation.outcome import load_job
 from tests.support.simulation.recomputation import (
     run_verification,
     start_child,
@@ -34,6 +35,13 @@ def pause_and_resume(world, job_id):
 
 def kill_controller(world, job_id):
     world.controllers[-1].kill()
+
+
+def restart_controller(world, job_id):
+    world.queue.run_for(1)
+    kill_controller(world, job_id)
+    world.start_controller()
+    load_job(world, job_id)
 
 
 def test_a_job_stops_by_itself_if_a_quarantined_node_has_committed_a_wrong_step(world):
@@ -163,10 +171,31 @@ def test_a_new_controller_suspects_no_kept_step_from_before_the_stored_clean_tim
     job_id = start_job_on_faulty_node(world)
     record = world.coordinator.jobs[job_id].record
     clean_time = record.find_checkpoint(10).checkpoint.row.committed_at + 0.01
-    world.coordinator.queue.update_registry(clean_times={"node0": clean_time})
-    world.coordinator.membership.checks = CheckLedger()
+    world.coordinator.membership.checks.set_clean_time("node0", clean_time)
+    hold_job(world, job_id)
+    restart_controller(world, job_id)
     quarantine_node(world)
-    assert world.coordinator.jobs[job_id].record.suspect_steps == (11, record.step)
+    record = world.coordinator.jobs[job_id].record
+    assert record.suspect_steps == (11, record.step)
+
+
+@pytest.mark.parametrize("has_second_failover", [False, True])
+def test_a_clock_that_is_behind_hides_no_suspect_step(monkeypatch, has_second_failover):
+    world = World(seed=1, node_count=3)
+    job_id = start_job_on_faulty_node(world, wrong_steps=[])
+    hold_job(world, job_id)
+    first_step = world.coordinator.jobs[job_id].record.step + 1
+    controller_type = type(world.controllers[-1])
+    monkeypatch.setattr(controller_type, "get_unix_time", lambda self: self.queue.now - 600)
+    restart_controller(world, job_id)
+    world.run_command(job_commands.resume_job, job_id)
+    world.run_until(lambda: world.coordinator.jobs[job_id].record.step > first_step)
+    hold_job(world, job_id)
+    if has_second_failover:
+        restart_controller(world, job_id)
+    quarantine_node(world)
+    record = world.coordinator.jobs[job_id].record
+    assert record.suspect_steps[0] <= first_step < record.step == record.suspect_steps[1]
 
 
 def test_the_clean_times_are_stored_once_no_job_runs():

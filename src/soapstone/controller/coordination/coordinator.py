@@ -171,7 +171,7 @@ class Coordinator:
         name = join.node.name
         timeouts = self.timeouts
         if name not in self.membership.known and not (join.has_cluster_file or join.job_ids):
-            self.membership.checks.clean_times[name] = self.environment.get_unix_time()
+            self.membership.checks.set_clean_time(name, self.environment.get_unix_time())
             if name in self.membership.drained_by_operator:  # It has a removed node's name.
                 drained = self.membership.drained_by_operator - {name}
                 self.queue.update_registry(drained_nodes=tuple(sorted(drained)))

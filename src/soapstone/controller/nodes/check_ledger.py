@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
+from itertools import chain
 
 from soapstone.protocol.registry import SuspectSteps
 
@@ -29,7 +30,8 @@ class _NodeLedger:
 class CheckLedger:
     """A step is clean for a node once `CLEAN_RECOMPUTATION_COUNT` of its checks have followed.
 
-    A node's steps that were committed before its Unix time in `clean_times` are clean.
+    A node's steps that were committed before its Unix time in `clean_times` are clean. No
+    later commit has an earlier time, because such a commit lowers the times, whatever the clock.
     `outvote_counts` has how often a majority of workers has contradicted each node's metrics.
     """
 
@@ -37,11 +39,22 @@ class CheckLedger:
         self.outvote_counts: Counter[str] = Counter()
         self.clean_times: dict[str, float] = {}
         self._ledgers: dict[str, _NodeLedger] = defaultdict(_NodeLedger)
+        self._max_time = 0.0
+
+    def set_clean_time(self, name: str, time: float) -> None:
+        """Take the steps of node `name` from before `time` to be clean."""
+        self.clean_times[name] = time
+        self._max_time = max(self._max_time, time)
 
     def add_step(
         self, name: str, job_id: str, step: int, recomputation_count: int, committed_at: float = 0.0
     ) -> None:
         """Note a committed `step`, in which node `name` passed `recomputation_count` checks."""
+        if committed_at < self._max_time:
+            self.clean_times = {n: min(time, committed_at) for n, time in self.clean_times.items()}
+            for entry in chain.from_iterable(item.entries for item in self._ledgers.values()):
+                entry.committed_at = min(entry.committed_at, committed_at)
+        self._max_time = committed_at
         ledger = self._ledgers[name]
         entries = ledger.entries
         if not entries or entries[-1].job_id != job_id or entries[-1].recomputation_count:

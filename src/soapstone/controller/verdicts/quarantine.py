@@ -35,6 +35,8 @@ class Quarantines:
         self._table = table
         self._queue = queue
         self._verdicts = verdicts
+        for name, time in queue.registry.clean_times.items():
+            membership.checks.set_clean_time(name, time)
 
     def handle_miscomputation(self, name: str, report: WorkerFailed) -> None:
         """Quarantine node `name`, unless `report` is known. The node repeats it in every `Join`."""
@@ -63,9 +65,7 @@ class Quarantines:
             return
         checks = self._membership.checks
         listed = checks.list_suspect_steps(name)
-        unchecked_since: float | None = checks.clean_times.get(
-            name, registry.clean_times.get(name, 0)
-        )
+        unchecked_since: float | None = checks.clean_times.get(name, 0)
         if listed is not None and len(listed) <= MAX_LISTED_JOB_COUNT:
             unchecked_since = None
         quarantine = Quarantine(
@@ -82,7 +82,7 @@ class Quarantines:
         self._verdicts.advance()
 
     def store_clean_times(self) -> None:
-        """Copy the `clean_times` to the registry: a new node's at once, and others rarely.
+        """Copy the `clean_times` to the registry: new or lowered ones at once, and others rarely.
 
         Once no job runs, they no longer change, and the controller may be about to end.
         """
@@ -92,7 +92,7 @@ class Quarantines:
             return
         newest_first = reversed(self._table.jobs.values())  # Few old jobs are active.
         if not any(machine.is_active for machine in newest_first) or any(
-            name not in stored or time - stored[name] > CLEAN_TIME_INTERVAL_SECONDS
+            name not in stored or not 0 <= time - stored[name] <= CLEAN_TIME_INTERVAL_SECONDS
             for name, time in current.items()
         ):
             self._queue.update_registry(clean_times=stored | current)
