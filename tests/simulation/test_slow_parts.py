@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.job.fault_kinds import Fault
-from soapstone.controller.stragglers.delays import Part
+from soapstone.controller.stragglers.delays import Delay, Part
 from tests.support.simulation import training
 from tests.support.simulation.slow_parts import SlowPartModel
 from tests.support.simulation.world import build_node
@@ -164,3 +164,14 @@ def test_a_period_of_avoidance_may_end_between_two_readings_of_the_clock(monkeyp
     times = chain([now], repeat(now + 1000))
     monkeypatch.setattr(model.machine.context.environment, "get_time", lambda: next(times))
     assert avoidance.list_avoided() == ["node1"]
+
+
+def test_a_slow_node_that_the_copies_need_keeps_no_other_slow_node_in_use(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 4, rack_count=2)
+    model.start_job()
+    avoidance = model.machine.policy.avoidance
+    for name in ("node0", "node2"):  # They are one rack, so the copies need one of them.
+        assert avoidance.add_slow_node(Delay(name, Part.CPU, 10.0, 5.0, "simulated"), 100)
+    assert avoidance.add_slow_node(Delay("node1", Part.LINK, 10.0, 5.0, "simulated"), 100)
+    assert set(avoidance.list_avoided()) == {"node0", "node1", "node2"}
+    assert set(avoidance.list_avoided_holders()) == {"node0", "node1"}

@@ -151,6 +151,7 @@ class Avoidance:
         self._step_counts[name] += 1
         self._network_names.discard(name)
         self._slow_nodes[name] = delay
+        self._ends_at.pop(name, None)
         self._ends_at[name] = self._context.environment.get_time() + seconds
         message = f"for {seconds:.0f} s: {delay.description}"
         self._context.record_event("node_avoided", message, [name])
@@ -191,7 +192,11 @@ class Avoidance:
         slow_names = self._slow_nodes.keys() - self.unlinked_names
         if slow_names.isdisjoint(names) or self._keeps_redundancy(names):
             return names
-        return [name for name in names if name not in slow_names]
+        omitted = set(names) - slow_names
+        for name in reversed(names):  # The newest is last, as `can_omit_node` has assumed.
+            if name in slow_names and self._keeps_redundancy([name, *omitted]):
+                omitted.add(name)
+        return [name for name in names if name in omitted]
 
     def _keeps_redundancy(self, omitted_names: Collection[str]) -> bool:
         """Return whether copies span as many hosts and racks without `omitted_names`."""
