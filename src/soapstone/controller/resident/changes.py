@@ -168,6 +168,8 @@ def _record_recomputation(context: JobContext, previous: JobRecord, record: JobR
     if (current := record.recomputation) is None:
         return
     subject = f"`{current.purpose}` of steps {current.first_step} to {current.last_step}"
+    if current.first_step > current.last_step:
+        subject = f"`{current.purpose}` from the backup of step {current.last_step}"
     is_new = previous.recomputation is None or previous.recomputation.number != current.number
     if is_new:
         context.record_event("recomputation_started", subject)
