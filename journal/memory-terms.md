@@ -37,13 +37,27 @@ were neither planned nor measured.
 | Backups | None | [One writer](bugs/backup-exceeds-memory.md) |
 
 The meter counts anonymous pages only, since Linux can evict the others. Reading the worker's proportional size would be exact, but walks its page tables on the agent's
-event loop. So the pages that a worker has copied from the zygote are a constant, measured at 23 MiB. The reported peak is now within 10 MiB of the sum from outside.
+event loop. So the pages that a worker has copied from the zygote are a constant, measured at 23 MiB.
+
+## Results
+
+| Code | Seeds | Prediction less the peak |
+|---|---|---|
+| Before | 2, 4 to 7, 9 and 11 | -47 to 60 MiB. Both cases with 17 nodes exceeded it. |
+| After | 100 to 114 | 94 to 327 MiB, with no excess |
+
+The seeds differ, since the sweep gained settings in between. Seed 11 went from -47 to 97 MiB. Most of the margin is buffers and processes that a case never uses at once.
+In 12 of the 15 cases, the reported peak was within 12 MiB of the sum from outside. In two it was 55 and 90 MiB lower, which fits the writer of the earlier job's backup,
+and in one it was 58 MiB higher.
 
 ## Cost
 
 A small node of a shared host is planned with about 65 MB more. A lone node is planned with about 60 MB less, and a large one with up to 256 MiB less again.
 
 ## Not shown
+
+Three things have no term of their own, and rely on that margin: further concurrent checks of redo logs, the small buffers of readers outside the job, and the temporary arrays of an import.
+The effect of one heap on a step's time was not measured, and no case has more than two cores a node or one of the deep models, of which one ran alone with a margin of 118 MiB.
 
 The excesses on separate machines were not reproduced there. The causes above are large enough for them, which is an argument and not a measurement. That includes the
 [recovery of 7%](memory.md#a-recovery-that-exceeded-its-prediction-by-7).
