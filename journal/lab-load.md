@@ -35,18 +35,29 @@ and each command compiled its modules again. The benchmark now prints the stolen
 
 ## Results
 
-The cluster had 44 cores of AMD EPYC (Zen 4): 8 for the controllers and etcd, 4 for the users, and 4 for each rack. The options were `--remote --seconds 20 --timeout 120`.
+Both runs had 44 cores of AMD EPYC (Zen 4): 8 for the controllers and etcd, 4 for the users, and 4 for each rack. The options were `--remote --seconds 20`, with a `--timeout`
+of 120 and 240 s. The second run skips three scans that had each taken 6 to 8% of the loop's time during the repair. It also stayed longer in that phase. Bold figures miss a requirement.
 
-| | First run |
-|---|---|
-| Stolen CPU time | 7 to 21% |
-| Healthy nodes lost, jobs failed | 0, 0 |
-| Jobs whose digests differ from the reference | 0 of 454 |
-| Longest block of an event loop | 0.62 s |
-| `status`: median, slowest 1% outside the failover | 1.18 s, **5.85 s** |
-| `submit`: the same | 4.35 s, **12.95 s** |
-| A standby answers after | 7.9 s |
-| All jobs have committed twice, after the failover and after the rack's loss | 21 s, 68 s |
-| The ended jobs have two copies again | Not within 210 s |
+| | First run | Second run |
+|---|---|---|
+| Stolen CPU time | 7 to 21% | 0 to 11% |
+| Healthy nodes lost, jobs failed | 0, 0 | 0, 0 |
+| Jobs whose digests differ from the reference | 0 of 454 | 0 of 501 |
+| Longest block of an event loop | 0.62 s | **1.21 s**, once |
+| `status`: median, slowest 1% outside the failover | 1.18 s, **5.85 s** | 1.05 s, **7.69 s** |
+| `submit`: the same | 4.35 s, **12.95 s** | 3.16 s, **16.48 s** |
+| A standby answers after | 7.9 s | 6.7 s |
+| All jobs have committed twice, after the failover and after the rack's loss | 21 s, 68 s | 24 s, 68 s |
+| The ended jobs have two copies again | Not within 210 s | After 330 to 350 s |
 
-Both limits on latency were missed.
+The start of a process alone takes 0.5 s of each command. With 60 nodes on four cores, jobs left slow CPUs about 200 times in each run, which adds load that a lab would not have.
+
+## What remains
+
+The controller uses 86% of a core or more in every phase with jobs, so each request waits for several long iterations of the loop. The latencies were not recorded by phase.
+
+- The repair of ended jobs ranks every node for each of them. Planning copies took a quarter of the loop's time, in the first run.
+- The summary builds a status for each job in memory, which includes the ended jobs under repair. The four longest blocks of the second run were there, all during the repair.
+- The client uploads the whole list of files for each job of a sweep, so the 33 large submissions took 111 to 130 s.
+
+The next steps are a sample of the targets for a repair, a summary that counts without building statuses, and a list that is sent once and then named by its hash. None was built.

@@ -73,3 +73,6 @@ With the previous log, each of the suite's three batches of 20 seeds fails.
 Seeds 1,000 to 2,999 found one bug of the new code, twice. An isolated controller retired the drained witnesses that it could not reach, and then counted as able to serve
 without any session. It now needs two hosts in any case.
 Seeds 10,000 to 11,999 then had no violation: 10,742 bursts ended with a release, 1,258 left too few witnesses, and none left an inherited set. They took 23 CPU-minutes.
+
+`progress_schedule.py` adds isolated controllers, slow witnesses and host reboots to the failed links of `link_schedule.py`, and bounds each job's wait for its next commit.
+Seeds 200,000 to 201,999 had no violation in any of the schedules `liveness`, `link`, `departure` and `progress` of `benchmarks.restore_schedules`.
