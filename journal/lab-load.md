@@ -54,7 +54,7 @@ The start of a process alone takes 0.5 s of each command. With 60 nodes on four 
 
 ## What remains
 
-The controller uses 86% of a core or more in every phase with jobs, so each request waits for several long iterations of the loop. The latencies were not recorded by phase.
+The controller uses 86% of a core or more while it runs jobs, so each request waits for several long iterations of the loop. The latencies were not recorded by phase.
 
 - The repair of ended jobs ranks every node for each of them. Planning copies took a quarter of the loop's time, in the first run.
 - The summary builds a status for each job in memory, which includes the ended jobs under repair. The four longest blocks of the second run were there, all during the repair.
