@@ -20,7 +20,7 @@ from tests.support.commands import read_steps, run_reference, write_job_file
 
 INTERVAL_COUNT = 10
 LOSS_FRACTION = 0.95
-POLL_SECONDS = 0.5
+POLL_SECONDS = 0.1
 MODEL_CONFIG = {
     "vocab_size": 16,
     "hidden_size": 16,
@@ -87,12 +87,14 @@ def run_job(cluster: LoopbackCluster, job_path: Path, step_count: int) -> list[d
     """Run the job with one loss, and return its history."""
     job_id = cluster.run_command("submit", job_path)
     loss_step = int(LOSS_FRACTION * step_count)
-    steps = [1, *range(0, step_count, step_count // INTERVAL_COUNT)[1:], loss_step]
-    for step in steps:
+    steps = [step_count * index // INTERVAL_COUNT for index in range(1, INTERVAL_COUNT)]
+    for step in (1, *steps, loss_step):
         status = measure_phase(cluster, job_id, "training", lambda s, step=step: s["step"] >= step)
+    generation = status["generation"]
     cluster.kill_member(status["nodes"][0], deletes_directory=True)
-    measure_phase(cluster, job_id, "detection", lambda status: not is_replicated(status))
-    measure_phase(cluster, job_id, "repair", is_replicated)
+    measure_phase(
+        cluster, job_id, "repair", lambda s: s["generation"] > generation and is_replicated(s)
+    )
     measure_phase(cluster, job_id, "end", lambda status: status["state"] == "finished")
     started_at = time.monotonic()
     rows = cluster.get_history(job_id)
