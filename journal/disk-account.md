@@ -46,3 +46,7 @@ independent model tester found three flaws on real processes:
 db0299b0 patched these, but releases had now regressed twice, so those for other jobs were removed. A job releases only its own steps, only while it has its nodes or a fault has
 interrupted its run, and not within 30 s of the last confirmed release on that disk. A later job can still wait for space. Releasing for it would need the queue to say which job
 gets a full disk's nodes.
+
+On the final code, 800 new schedules had no violation. 272 of them released steps, 826 in all. They cancelled 668 jobs that did not fit beside the other data and jobs, and say nothing
+about those. Five mutants are caught: no delay, too many steps, named steps, no other measure, and no release. On disks with about one step free, a job can need a release,
+and so 240 s, for each kept step.
