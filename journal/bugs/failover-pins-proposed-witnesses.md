@@ -11,4 +11,7 @@ set can lose writes after a rollback.
 **Fix.** Members of the old set alone get a proposal only once the new set's quorum has it. A successor withdraws it if the old members that lack it rule out a release.
 A change of the witnesses takes one more round trip. [The journal of the log's liveness](../witness-liveness.md#which-sets-a-state-must-keep) has the model's results.
 
+The first version waited for the new set even if its members had been retired. An old member then never caught up, no other set was proposed, and the cluster
+stopped. Seed 10 of `tests/simulation/test_unequal_nodes.py` found that regression.
+
 **Test.** The history `proposed_witnesses_fail` in `tests/simulation/test_log_liveness.py`.

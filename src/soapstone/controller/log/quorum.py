@@ -108,9 +108,10 @@ def list_deferred_ids(state: LogState, holder_ids: Collection[str]) -> set[str]:
     """Return the members of earlier sets that get `state` only after a quorum of its newest set.
 
     If that set fails first, they can thus prove to the next term that it was never released.
+    Retired members are not awaited: the old members must catch up before another set is proposed.
     """
     *old_sets, newest = state.witness_sets or ((),)
-    if not old_sets or has_write_quorum(newest, holder_ids, ()):
+    if not old_sets or has_write_quorum(newest, holder_ids, state.retired_ids):
         return set()
     old_ids = {item.replica_id for members in old_sets for item in members}
     return old_ids.difference(item.replica_id for item in newest)
