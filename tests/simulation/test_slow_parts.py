@@ -175,3 +175,32 @@ def test_a_slow_node_that_the_copies_need_keeps_no_other_slow_node_in_use(monkey
     assert avoidance.add_slow_node(Delay("node1", Part.LINK, 10.0, 5.0, "simulated"), 100)
     assert set(avoidance.list_avoided()) == {"node0", "node1", "node2"}
     assert set(avoidance.list_avoided_holders()) == {"node0", "node1"}
+
+
+def test_a_source_that_one_position_reads_slowly_does_not_shrink_the_job(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 5)
+    model.start_job("data", max_nodes=4)
+    counts = []
+    for _ in range(40):
+        if run := model.machine.run:
+            model.factors.clear()
+            model.factors[run.outline.nodes[-1], Part.TOKEN_READS] = 10
+        counts.append(len(model.run_steps(1)[0][1].outline.nodes))
+    assert set(counts) == {4}
+
+
+def test_the_largest_idle_node_is_offered_for_a_slow_worker(monkeypatch):
+    model = SlowPartModel(monkeypatch, 1, 3)
+    name = model.start_job(max_nodes=1).outline.nodes[0]
+    model.world.add_node(replace(build_node("a-small"), memory_bytes=2**29))
+    offered_names = []
+    plan_job = training.plan_job
+
+    def record_offer(request, generator):
+        offered_names.extend(node.name for node in request.cluster.nodes)
+        return plan_job(request, generator)
+
+    monkeypatch.setattr(training, "plan_job", record_offer)
+    model.factors[name, Part.CPU] = 10
+    assert name not in model.run_steps(8)[-1][1].outline.nodes
+    assert "a-small" not in offered_names, offered_names

@@ -203,12 +203,13 @@ class SlowNodePolicy:
             self._context.membership.speeds.forget_node(name)
 
     def _list_spares(self, run: Run) -> list[str]:
-        """Return the granted and the idle nodes that the job neither avoids nor computes on."""
+        """Return the granted and idle nodes that the job neither avoids nor uses, largest first."""
         membership = self._context.membership
         names = {node.name for node in membership.list_usable()}
         idle_names = {name for name in names if membership.members[name].heartbeat.worker is None}
         free_names = idle_names | (names & self._view.grant.available)
-        return sorted(free_names.difference(self._avoidance.list_avoided(), run.outline.nodes))
+        spare_names = free_names.difference(self._avoidance.list_avoided(), run.outline.nodes)
+        return sorted(spare_names, key=lambda name: (-membership.known[name].memory_bytes, name))
 
     def _get_min_nodes(self) -> int:
         sizing = self._context.writer.desired.sizing

@@ -201,7 +201,9 @@ class DelayMeter:
                 f"instead of {format_seconds(expected)}"
             )
             factor = timing.seconds / expected
-            yield Delay(name, part, factor, seconds, description, seconds, is_certain=has_peers)
+            # Workers read different sources, and the same position reads a slow one in each step.
+            is_certain = has_peers and part is not Part.TOKEN_READS
+            yield Delay(name, part, factor, seconds, description, seconds, is_certain=is_certain)
 
     def _measure_cpus(
         self,
