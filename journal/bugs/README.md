@@ -507,110 +507,174 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [Commands were acknowledged with no witness, or with one of two](acknowledged-without-witnesses.md)
 - [A sealed job that adopted its last step got no backup](adopted-step-gets-no-backup.md)
 - [An archived job kept one copy when a node returned with as many, but other chunks](audit-compares-only-counts.md)
+- [A job could fail at the moment when it stopped avoiding a node](avoidance-expires-between-clock-reads.md)
+- [A backup took its node above the memory limit](backup-exceeds-memory.md)
 - [A full-state export never stopped generating](backup-lacks-stop-token.md)
 - [A test of bit flips failed now and then, because it flipped padding](bit-flip-test-hits-padding.md)
 - [A controller that could not release writes kept its term](blocked-controller-keeps-term.md)
+- [Query and key gradients that nearly cancel are rounding error (open)](cancelling-query-gradients.md)
 - [A rerun or a resume silently trained without masks](changed-masks-ignored.md)
 - [`tokenize --chat` trained the wrong tokens](chat-masks-train-wrong-tokens.md)
+- [Some checkpoints trained on rounding errors](checkpoint-trains-on-rounding-errors.md)
 - [A proxy's error ended the failover, and a mistyped address gave a traceback](client-stops-at-gateway-or-typo.md)
+- [A closing token hid the end of a chat's turn](closing-token-ends-reply.md)
 - [`doctor` and a second `export` downloaded every job's specification](commands-fetch-every-job.md)
 - [A step committed after the report that one of its copies was lost](commit-after-lost-copy.md)
+- [Every commit went to every node that the job had ever used](commit-goes-to-former-nodes.md)
+- [A step that committed on two leaving nodes replaced the one that was handed over](commit-on-leaving-nodes-loses-step.md)
 - [Compressed requests without a token froze the controller](compressed-body-stalls-controller.md)
 - [One user's escape sequences reached other users' terminals](control-characters-in-messages.md)
 - [The controller removed a user's pin named `recent-step-*`](controller-removes-user-pin.md)
 - [The repair after a loss grew with the square of the stored steps](copy-reads-every-index.md)
 - [A flipped bit in a backup's manifest changed the resumed job](corrupt-manifest-changes-samples.md)
 - [One corrupt read failed a job, and a stale cache entry failed every new one](corrupt-read-fails-job.md)
+- [A crash lost the events of stored changes](crash-loses-events-of-stored-changes.md)
 - [A data server that did not answer blocked for 5 minutes](data-request-without-timeout.md)
 - [A node of a server with two sockets was never restarted](dead-socket-node-stays-away.md)
 - [The stores could not confirm the steps of a very deep model](deep-model-overflows-store-record.md)
 - [A surplus copy was deleted after it had become the last one](discard-outlasts-keepers.md)
+- [A source with a dot in its name could not be set by name](dotted-source-name-blocks-resume.md)
+- [The estimate of attention scores misses those that training has aligned](estimate-misses-trained-scores.md)
 - [`eval` read a job's files with other settings than the job](eval-differs-from-logged-loss.md)
 - [`eval JOB_ID` evaluated a directory of that name](eval-prefers-directory.md)
+- [`eval` gave two sources one mask setting](eval-shares-mask-between-sources.md)
+- [Leaving out a slow node loaded its chunks from that node](eviction-loads-through-slow-node.md)
 - [The counts of 4,096 experts exceeded the predicted memory](expert-counts-exceed-memory.md)
 - [An export kept config values whose type Transformers refuses](export-keeps-refused-config-types.md)
+- [An export lacked the stop token that its job had trained](export-misses-trained-stop-token.md)
 - [An export overwrote a model that no export wrote](export-replaces-foreign-model.md)
 - [Avoiding failed links gave up usable sides and directions](failed-link-sides-and-directions.md)
 - [While a link was down, backups went to nodes that could not read the step](failed-link-starves-backups.md)
 - [One failed start of a planner failed a running job](failed-planner-start-fails-job.md)
+- [A cancelled job trained on after a failed `rebuild` was repeated](failed-rebuild-undoes-cancel.md)
 - [A new job that could not start preempted another user's job at every attempt](failing-new-job-stays-urgent.md)
 - [A failover ended every handover](failover-ends-handover.md)
+- [A failover during a change of the witnesses waited for dead ones](failover-pins-proposed-witnesses.md)
 - [Every failover restarted a backup from its first byte](failover-restarts-backup.md)
+- [A failover that also lost a worker discarded the step](failover-with-lost-worker-discards-step.md)
+- [The reason for a wait was often false](false-wait-reasons.md)
 - [A failover with many paused jobs made the controller avoid healthy nodes](fence-backlog-avoids-nodes.md)
 - [A job with a long list of files disconnected the nodes of the whole cluster](file-list-in-every-start.md)
 - [One SIGTERM to each process of a host counted as two](group-forwards-second-sigterm.md)
+- [The last holders left while the only other host was rebooting](handover-ends-during-reboot.md)
+- [Each step's handover was planned as if no other copy existed](handover-ignores-other-copies.md)
 - [A handover skipped the last host, and waited for a drained one](handover-skips-staying-hosts.md)
+- [A kept `--set` with an index went to another source or phase](indexed-override-moves-to-other-row.md)
+- [In int8, leading padding replaced the gradient of experts](int8-experts-mix-padding.md)
 - [In int8, the grid was too coarse or saturated, without a message](int8-grid-does-not-fit-step.md)
 - [In int8, padding replaced the gradient of a deep OLMo](int8-padding-replaces-gradient.md)
+- [A job waits beside a node that it avoids (open)](job-waits-beside-avoided-node.md)
 - [`keep_latest` released the only complete step](keep-latest-trusts-empty-survey.md)
+- [Kept work expired after 30 s of planning](kept-work-expires-during-planning.md)
+- [A large corpus with an id outside the vocabulary stopped its job in mid-run](large-corpus-accepts-unknown-ids.md)
 - [Large attention scores or logits made the gradient noise](large-scores-give-noise.md)
+- [Submitting a long list of files blocked the controller](large-submission-blocks-controller.md)
 - [A witness with exactly one lost command was not reported](last-lost-command-not-reported.md)
 - [A late error deleted a whole `tokenize` run](late-error-discards-tokenize-run.md)
 - [A witness left on SIGTERM before its replacement was a witness](leaving-witness-not-replaced.md)
+- [A store's questions about one step scanned all steps](ledger-scans-every-stored-step.md)
 - [No chunk was copied while a job's workers loaded](load-blocks-copies.md)
+- [A measurement that was taken under load stayed in a node's profile](loaded-measurement-outlives-load.md)
 - [Pending backups of lost steps displaced every later backup](lost-pending-backups-block-later-ones.md)
+- [A job on one machine paused after a loss, beside the lost node's share of the disk](lost-share-of-disk-stays-unused.md)
+- [The second holder of many owners exceeded its memory](many-writers-exceed-memory.md)
+- [Nodes exceeded their prediction after recoveries and after other jobs](memory-slack-hides-causes.md)
 - [After an accepted loss, a new disk locked out all old nodes](new-disk-takes-cluster-id.md)
+- [A job that fits on no side of a failed link keeps retrying (open)](no-side-of-a-failed-link-fits.md)
 - [`node --count` hid the stores of its directory](node-count-hides-stores.md)
 - [The timeout for a silent node never doubled](node-silence-never-doubles.md)
 - [With a rack of one host, two lost hosts destroyed all kept steps](one-host-rack-shares-pairs.md)
 - [One defective node could condemn a correct job, or confirm its own wrong steps](one-node-decides-verdict.md)
+- [One node that could not read the backups made `rebuild` give up all of them](one-node-vetoes-backups.md)
 - [One bad record could end every controller in turn](one-record-ends-every-controller.md)
 - [Steps that the controller had chosen to keep stopped jobs (open in part)](optional-steps-take-next-step-space.md)
 - [A job without an origin digest started from weights that were trained later](origin-trained-again-without-digest.md)
 - [A node that the other workers outvoted was only avoided, and its wrong steps were never verified](outvoted-node-not-quarantined.md)
+- [The web page, `status` and the events disagreed or misled](page-misreports.md)
 - [`tokenize` took a plain-text maintenance page for the file](plain-text-maintenance-page.md)
 - [A job with a plan file never left out a node that it avoided](plan-file-keeps-avoided-node.md)
+- [A plan file gave a large node's role to a small one](plan-roles-swap-unequal-nodes.md)
+- [The polls of 480 nodes saturated the controllers](polling-nodes-starve-takeover.md)
 - [A rebuild ended, and lost its progress, while its holders rebooted](power-loss-abandons-rebuild.md)
+- [A template that requires a system message refused every chat](probe-chat-refuses-valid-records.md)
+- [A link that dropped only large packets stopped a job](probe-misses-wrong-mtu.md)
+- [After a quarantine, a resumed job left suspect steps unverified although a backup preceded them](quarantine-ignores-backups.md)
 - [A failed link between two racks stopped a job for as long as it was down](rack-link-stalls-job.md)
 - [Users who were added again after a restore had lost their jobs](readded-user-loses-jobs.md)
 - [A reader of a shared job could use up its owner's pins and quota](reader-uses-up-pins.md)
-- [`rebuild` of an ended job ignores the backup of the lost step itself](rebuild-ignores-backup-of-lost-step.md)
+- [A reboot made one witness count as two hosts](reboot-counts-witness-twice.md)
+- [`rebuild` of an ended job ignored the backup of the lost step itself](rebuild-ignores-backup-of-lost-step.md)
 - [`rebuild` made a cancelled job train again](rebuild-revives-cancelled-job.md)
 - [`rebuild` and `verify` ignored usable backups](recomputation-ignores-backups.md)
 - [`reference` could not reproduce a job of the fourth release](reference-differs-from-stored-job.md)
 - [Open: two limits of replacing a model](reference-killed-while-publishing.md)
 - [`reference` replaced a cluster's results of another job](reference-replaces-cluster-results.md)
+- [`reference` replaced the results of an earlier release's job](reference-replaces-earlier-arithmetic.md)
 - [A refused `export --tokenizer` had already replaced the stored tokenizer](refused-export-replaces-tokenizer.md)
 - [A refused fork or thread ended a node, and an exception ended its background threads](refused-fork-ends-node.md)
 - [One write that etcd refused stopped the cluster for good](refused-write-blocks-log.md)
+- [A new server with a removed node's name got no work](removed-name-stays-drained.md)
 - [A repeated idempotency key accepted another `[plan]`](repeated-key-ignores-plan.md)
+- [A restart let one holder's chain exceed the snapshot interval](restart-extends-the-longer-chain.md)
+- [A resume lost the precision and batch size that a program had set](resume-drops-client-training-settings.md)
 - [A resume dropped settings that no `--set` record had](resume-drops-unrecorded-settings.md)
+- [A resume changed the batch size of a begun phase without a report](resume-hides-batch-size-of-begun-phase.md)
 - [A resume into bf16 stopped if the initial weights were gone](resume-loses-float32-operators.md)
 - [A resume trained a copy of a begun file in the same epoch](resume-trains-copied-file.md)
 - [A job that kept retrying never regained its second copy](retry-discards-copy.md)
 - [A rollback of the store during a restore lost pages](rollback-during-restore.md)
+- [The latency of S3 made an intact backup unusable](s3-latency-hides-backup.md)
+- [`--search-seconds` did not bound the search](search-exceeds-its-seconds.md)
+- [The search could not give an idle node a part of a stage](search-misses-idle-node.md)
 - [One user's four searches blocked everyone's submissions and first plans](searches-block-submissions.md)
+- [A second slow node restarted a job after every step](second-slow-node-restarts-every-step.md)
 - [Short documents in a large corpus took more memory than predicted](short-documents-exceed-memory.md)
 - [A command ignored a SIGTERM or Ctrl-C that arrived during an import](signal-lost-in-import.md)
 - [SIGTERM hung a starting node, or gave status 130](signal-to-starting-node.md)
 - [A signed URL lost its loss mask and its index](signed-url-drops-mask.md)
 - [Skipped steps advanced AdamW's bias correction](skipped-steps-advance-bias-correction.md)
+- [A controller's slow clock hid suspect steps](slow-clock-hides-suspect-steps.md)
 - [One slow disk, under etcd's leader, stopped all commits](slow-etcd-leader.md)
+- [One slow part of a node stalled every step](slow-part-stalls-every-step.md)
+- [One slow source made a job leave out healthy nodes](slow-source-evicts-healthy-nodes.md)
 - [A handover copied only to one slow disk](slow-target-outlasts-handover.md)
 - [A slow read of a URL restarted every step](slow-url-read-restarts-step.md)
 - [Requests reached a slow witness faster than its disk served them](slow-witness-backlog.md)
 - [Under Slurm, a lost task lost the kept steps, and the committed step was saved last](slurm-crash-loses-kept-step.md)
+- [A finished Slurm job ran into the time limit without a model or a requeue](slurm-finished-job-ignores-limit.md)
 - [A `verify DIR` between two allocations ended the requeues](slurm-long-verify-ends-requeues.md)
+- [`rebuild` and `verify` ignored the saves of a moved Slurm directory](slurm-moved-directory-ignores-saves.md)
+- [The save of a rebuild's progress overtook the steps of `keep_steps`](slurm-progress-save-overtakes-kept-steps.md)
 - [Under Slurm, a restart deleted the saves of earlier kept steps](slurm-pruning-deletes-kept-save.md)
 - [Under Slurm, a verification longer than an allocation never ended](slurm-quarantine-ends-job.md)
 - [Under Slurm, every requeue renewed the time limit](slurm-requeue-renews-time-limit.md)
 - [`--resume-from` took the save of a step that its directory knew to be wrong](slurm-resume-takes-wrong-save.md)
 - [`verify DIR` was refused while the job ran under Slurm](slurm-verify-refuses-running-job.md)
 - [A small disk got a large owner's second copies](small-disk-gets-large-share.md)
+- [Small jobs all sent their second copies to one node](small-jobs-share-one-partner.md)
+- [A small idle node hid the one that could replace a slow worker](small-spare-hides-like-node.md)
+- [All speeds of a job drifted down if it used only part of the cluster](speeds-drift-on-part-of-cluster.md)
 - [A spike that recurred after a rollback was not reported](spike-after-rollback-not-reported.md)
 - [The rollback of a loss spike offered the diverged weights](spike-rollback-keeps-diverged-step.md)
 - [`update_job` wrote a stale value after a second read](stale-update-after-second-read.md)
 - [Stale witnesses that answered first moved the visible step back](stale-witnesses-answer-first.md)
+- [`verify` waited four minutes for a backup whose reads stalled](stalled-backup-blocks-verify.md)
+- [The first submission after a restart waited for every list of files](submission-waits-for-all-file-lists.md)
 - [A successor started from an old kept step while the last step's holders were joining](successor-ignores-late-holders.md)
 - [The successor of a sealed job was not shared with its readers](successor-loses-shares.md)
 - [A successor trained on from a step that `verify` had proved wrong](successor-trains-on-wrong-step.md)
+- [The 101st waiting job that resumed from one step was refused](sweep-from-one-step-refused.md)
 - [Chats in Parquet and Arrow files gave other tokens than in JSON Lines](table-chats-differ-from-json-lines.md)
 - [A step's totals exceeded a message's header](totals-exceed-header.md)
+- [The files of `init` and the guide assumed one node on a server](two-socket-servers.md)
 - [Without a quorum, a job that had no reachable copy was shown as safe](uncounted-job-shown-as-safe.md)
 - [A backup with an unreadable `state.json` counted as existing](unreadable-manifest-clears-missing-backup.md)
 - [No command gave a job's files a new location](update-refuses-new-location.md)
 - [Two updates claimed the same free space](updates-claim-same-space.md)
+- [After the upgrade, a job near its memory limit paused at the first lost node](upgraded-job-no-longer-fits.md)
+- [A job of all nodes ran a third of the time beside a job of one required node](wide-job-charged-for-unusable-nodes.md)
 - [A witness set that could not be released stopped the cluster for good](witness-set-without-quorum.md)
 - [A wait for witnesses used up a job's time limit](witness-wait-spends-time-limit.md)
 - [A controller's SQLite file and its log showed signed URLs to every Unix user](world-readable-metadata.md)
+- [An xz file with stream padding was called corrupt](xz-padding-called-corrupt.md)
 - [A large Zstandard window was reported as corruption](zstandard-window-called-corrupt.md)
