@@ -25,6 +25,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [int8-gradients](int8-gradients.md) | A grid from the second moment, and saturation instead of repeated steps |
 | [checked-grids](checked-grids.md) | A grid from the step's real gradient, and repeating a step that it does not fit |
 | [large-attention-scores](large-attention-scores.md) | Float32 for the layers whose scores need it, and when a job stops instead |
+| [rounding-probe](rounding-probe.md) | Computing a first step again with other roundings, and why single matrices have no limit |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
 | [commit-phases](commit-phases.md) | Where a commit's time goes on nodes of 16 cores; the replay overlaps the writes |
@@ -62,6 +63,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [join-speeds](join-speeds.md) | Which measured differences in speed a plan relies on |
 | [slow-links](slow-links.md) | Telling which node's link is slow, from the rate at which payloads arrive |
 | [stragglers](stragglers.md) | Following each node's speed: new schedules, reassignment and new plans |
+| [slow-parts](slow-parts.md) | One rule that leaves out a node whichever of its parts delays the steps |
+| [memory-terms](memory-terms.md) | The causes behind the slack in the memory prediction, and a sweep that checks it |
 | [planner-rules](planner-rules.md) | Each rule and threshold of the search, the simulator and the reactions to stragglers |
 
 ## Storage and fault tolerance
@@ -71,6 +74,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
 | [adoption](adoption.md) | Failovers, updates and SIGTERM that discard no step; nodes that keep disconnecting; when a job grows |
 | [handovers](handovers.md) | When a node is still needed, and checking each deletion when it is applied |
+| [disk-account](disk-account.md) | One account of each disk, and why no step yields to another job |
 | [failed-links](failed-links.md) | Probing the links between nodes, and leaving out one side at once |
 | [witness-liveness](witness-liveness.md) | Witness sets that can always release, and when a controller gives up its term |
 | [written-backups](written-backups.md) | The record of a job's backups, and falling back to an older one |
@@ -100,6 +104,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |
 | [blame](blame.md) | Telling a job's faults from a node's; quarantine; exceptions in the controller |
 | [recomputation](recomputation.md) | One durable, preemptible mechanism for `rebuild` and `verify` |
+| [lab-load](lab-load.md) | A lab's whole load on 480 nodes, and what saturates the controller |
+| [long-jobs](long-jobs.md) | Time and memory over 50,000 steps |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
 | [log-simulation](log-simulation.md) | The metadata log in the simulator: what it found that the model had not, and mutants that random faults missed |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
@@ -114,6 +120,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 
 | Entry | Topic |
 |---|---|
+| [contradictions](contradictions.md) | How each contradiction of the manual was settled |
 | [token-files](token-files.md) | Reading token files in place: fingerprints, documents and sample order |
 | [token-file-checks](token-file-checks.md) | Edits that keep the modification time, and globs that match more than tokens |
 | [hash-cache](hash-cache.md) | Hashing a corpus once for all users, checksums that add up, and hashes for old jobs |
