@@ -16,7 +16,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.loopback_cluster import LoopbackCluster, add_cluster_arguments
-from tests.support.commands import read_steps, run_reference, write_job_file
+from benchmarks.main_job import run_soapstone
+from tests.support.commands import read_steps, write_job_file
 
 INTERVAL_COUNT = 10
 LOSS_FRACTION = 0.95
@@ -129,7 +130,9 @@ def main() -> None:
             },
         )
         rows = run_job(cluster, job_path, options.steps)
-    expected_rows = read_steps(run_reference(job_path))
+    reference = options.directory / "reference"
+    run_soapstone("reference", job_path, "--output", reference, "--threads", 1)
+    expected_rows = read_steps(reference)
     assert [row["digest"] for row in rows] == [row["digest"] for row in expected_rows]
     print("every digest equals the reference's")
 

@@ -38,7 +38,7 @@ each commit rewrites the record with all its pins. Its memory rose by another 1.
 
 The first three jobs had 768 steps, and ran at the same time. The last was polled only every 0.5 s. The repair is linear in the kept steps, and independent of the age.
 
-The digests of the long run's first 30,000 steps, and all of the short runs', equal the reference's.
+The digests of the long run's first 37,994 steps, and all of the short runs', equal the reference's. A timeout of 600 s, since removed, ended the long run's reference there.
 
 ## Not measured
 
