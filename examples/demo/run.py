@@ -26,8 +26,10 @@ def run_command(*arguments: str | Path, is_quiet: bool = False) -> None:
 
 
 def kill_node(output_directory: Path) -> None:
-    """Kill the first node of `train` with its worker, and delete its data."""
-    node = json.loads((output_directory / "cluster.json").read_text())["nodes"][0]
+    """Kill the first node of the current plan with its worker, and delete its data."""
+    names = json.loads((output_directory / "plan.json").read_text())["nodes"]
+    nodes = json.loads((output_directory / "cluster.json").read_text())["nodes"]
+    node = next(node for node in nodes if node["name"] in names)
     os.killpg(node["pid"], signal.SIGKILL)
     shutil.rmtree(node["directory"], ignore_errors=True)
     print(f">>> killed {node['name']} with SIGKILL, and deleted its disk")

@@ -532,6 +532,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [A data server that did not answer blocked for 5 minutes](data-request-without-timeout.md)
 - [A node of a server with two sockets was never restarted](dead-socket-node-stays-away.md)
 - [The stores could not confirm the steps of a very deep model](deep-model-overflows-store-record.md)
+- [The demo killed a node that its job had left out](demo-kills-unused-node.md)
 - [A surplus copy was deleted after it had become the last one](discard-outlasts-keepers.md)
 - [A source with a dot in its name could not be set by name](dotted-source-name-blocks-resume.md)
 - [The estimate of attention scores misses those that training has aligned](estimate-misses-trained-scores.md)
