@@ -69,6 +69,23 @@ def test_the_smallest_node_count_is_confirmed_between_powers_of_two(monkeypatch,
     assert size_job(specification, describe_cluster(8)).min_nodes == least_count
 
 
+@pytest.mark.parametrize(("least_count", "provisional_count"), [(7, 7), (11, 16)])
+def test_a_provisional_sizing_of_a_large_job_omits_the_bisection(
+    monkeypatch, least_count, provisional_count
+):
+    def refuse_few_nodes(check, is_quick=False):
+        if len(check._problem.hardware) < least_count:
+            raise InputError("the job does not fit")
+
+    monkeypatch.setattr(FitCheck, "confirm_fit", refuse_few_nodes)
+    specification = Specification(describe_job(64, 1), Planning("fsdp"))
+    exact = size_job(specification, describe_cluster(16))
+    assert (exact.min_nodes, exact.is_provisional) == (least_count, False)
+    assert size_job(specification, describe_cluster(16), allows_provisional=True) == replace(
+        exact, min_nodes=provisional_count, is_provisional=provisional_count > least_count
+    )
+
+
 def test_the_smallest_node_count_is_found_without_a_search(monkeypatch):
     def refuse_few_nodes(check):
         if len(check._problem.hardware) < 6:

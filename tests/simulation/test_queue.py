@@ -245,3 +245,18 @@ def test_the_estimated_start_counts_on_a_node_that_is_avoided_only_for_a_while()
     estimated_at = next(starts[job_id] for starts in iterate_starts(model) if job_id in starts)
     world.wait_for_status(job_id, "running", seconds=600)
     assert estimated_at == pytest.approx(world.coordinator.environment.get_unix_time(), abs=5)
+
+
+@pytest.mark.parametrize("min_nodes", [3, 4])
+def test_a_provisional_sizing_is_replaced_once(min_nodes):
+    world = World(seed=1, node_count=4)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64))
+    job_id = submit_job(world, "a", sizing=Sizing(4, None, 1000, 4.0, is_provisional=True))
+    admission = DeferredAdmission(world.coordinator)
+    world.wait_for_status(job_id, "running", 2)
+    machine, request = admission.find_unsized_job()
+    assert not request.allows_provisional
+    admission.handle_sizing(machine, request, exact := Sizing(min_nodes, None, 1000, 4.0))
+    world.wait_for_status(job_id, "running", 4)
+    assert machine.record.sizing == exact
+    assert admission.find_unsized_job() is None

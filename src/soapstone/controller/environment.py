@@ -60,6 +60,7 @@ class SizingRequest(msgspec.Struct, frozen=True, tag=True):
 
     specification: bytes
     cluster: Cluster
+    allows_provisional: bool = False
 
 
 Request = PlanRequest | SizingRequest

@@ -68,6 +68,8 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     efficient_nodes: int | None = None
     # The memory of a process that writes a backup to a path.
     writer_bytes: int = 0
+    # Whether `min_nodes` may be up to twice too high, until a further sizing replaces this one.
+    is_provisional: bool = False
 
 
 StepRanges = tuple[tuple[int, int, int], ...]

@@ -25,6 +25,11 @@ class Limits(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     node_quota: Count | None = None
     storage_quota_bytes: Count | None = None
 
+    @property
+    def has_quota(self) -> bool:
+        """Whether the account's nodes or its storage are limited."""
+        return self.node_quota is not None or self.storage_quota_bytes is not None
+
 
 class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A user. `token_hash` is the SHA-256 of the token, which the cluster never stores."""

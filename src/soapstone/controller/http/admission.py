@@ -131,7 +131,10 @@ async def run_admission(
     cluster = coordinator.get_known_cluster()
     if not (cluster.nodes and membership.has_started()):
         return Admission(None, encoded)
-    result = await active.estimates.size_job(SizingRequest(encoded.blob, cluster), user)
+    # A quota is checked against the exact sizing, and an update may not be the owner's.
+    has_quota = coordinator.queue.registry.get_limits(user).has_quota
+    request = SizingRequest(encoded.blob, cluster, allows_provisional=not (has_quota or previous))
+    result = await active.estimates.size_job(request, user)
     if isinstance(result, PlanFailure):
         raise (InputError if result.is_input_error else SoapstoneError)(result.reason)
     return Admission(result, encoded)

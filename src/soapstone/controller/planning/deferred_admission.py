@@ -1,4 +1,4 @@
-"""The sizing and checks of a job that was submitted before the present nodes had joined."""
+"""The sizing and checks that a job's submission has left for later."""
 
 from soapstone.controller.coordination.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, SizingRequest
@@ -22,6 +22,7 @@ class DeferredAdmission:
 
         The only job of a cluster needs no sizing unless it has a quota: it is offered every node,
         so its first plan is the check. A job above its node quota may fit on nodes that are new.
+        A provisional sizing is completed while its job starts.
         """
         coordinator = self._coordinator
         membership = self._coordinator.membership
@@ -32,6 +33,7 @@ class DeferredAdmission:
             if machine.record.sizing is None and (len(active) > 1 or self._has_quota(machine))
         ]
         unsized += [machine for machine in active if exceeds_node_quota(coordinator, machine)]
+        unsized += [machine for machine in active if _has_provisional_sizing(machine)]
         if not (unsized and membership.has_started() and membership.is_settled()):
             return None
         cluster = coordinator.get_known_cluster()
@@ -50,6 +52,8 @@ class DeferredAdmission:
         specification_id = hash_bytes(request.specification)
         if not machine.is_active or specification_id != machine.record.specification_id:
             return
+        if isinstance(result, Sizing) and _has_provisional_sizing(machine):
+            machine.writer.update(sizing=result)
         if machine.record.sizing is not None:
             reduce_sizing(machine, request, result)
             self._inconclusive.add(_build_key(machine, request.cluster))
@@ -64,8 +68,7 @@ class DeferredAdmission:
 
     def _has_quota(self, machine: JobMachine) -> bool:
         registry = self._coordinator.queue.registry
-        limits = registry.get_limits(registry.get_charged_user(machine.record.owner))
-        return limits.node_quota is not None or limits.storage_quota_bytes is not None
+        return registry.get_limits(registry.get_charged_user(machine.record.owner)).has_quota
 
     def _is_conclusive(self, machine: JobMachine, request: SizingRequest) -> bool:
         """Return whether a failed sizing proves that the job can never run.
@@ -125,6 +128,10 @@ def reduce_sizing(
     recorded_count = record.sizing.min_nodes if record.sizing else 0
     if is_current and isinstance(result, Sizing) and result.min_nodes < recorded_count:
         machine.writer.update(sizing=result)
+
+
+def _has_provisional_sizing(machine: JobMachine) -> bool:
+    return machine.record.sizing is not None and machine.record.sizing.is_provisional
 
 
 def _build_key(machine: JobMachine, cluster: Cluster) -> tuple[str, int]:

@@ -31,7 +31,7 @@ class Estimates:
     def __init__(self, coordinator: Coordinator, planners: Planners) -> None:
         self._coordinator = coordinator
         self._planners = planners
-        self._sizings: dict[tuple[str, int], asyncio.Task[Sizing | PlanFailure]] = {}
+        self._sizings: dict[tuple[str, int, bool], asyncio.Task[Sizing | PlanFailure]] = {}
         self._sizing_slots = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._starts: dict[str, float] = {}
         self._forecast: asyncio.Task[None] | None = None
@@ -40,7 +40,8 @@ class Estimates:
 
     async def size_job(self, request: SizingRequest, user: str) -> Sizing | PlanFailure:
         """Return the planner's answer to `request`. A user occupies one planner at most."""
-        key = hash_bytes(request.specification), len(request.cluster.nodes)
+        node_count = len(request.cluster.nodes)
+        key = hash_bytes(request.specification), node_count, request.allows_provisional
         async with self._sizing_slots[user]:
             if key not in self._sizings:
                 task = asyncio.create_task(self._planners.size_job(request))
@@ -63,7 +64,7 @@ class Estimates:
                 reduce_sizing(machine, request, result)
 
     async def size_deferred_jobs_forever(self) -> None:
-        """Size and check the jobs that were submitted before the nodes had joined."""
+        """Size and check the jobs that were submitted before the nodes had joined, or quickly."""
         admission = DeferredAdmission(self._coordinator)
         while True:
             await asyncio.sleep(DEFERRED_SIZING_INTERVAL_SECONDS)

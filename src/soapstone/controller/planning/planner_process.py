@@ -162,7 +162,7 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
     specification = decompress_value(request.specification, Specification)
     try:
         if isinstance(request, SizingRequest):
-            return size_job(specification, request.cluster)
+            return size_job(specification, request.cluster, request.allows_provisional)
         cluster = scale_cluster(request.cluster, request.speeds)
         planning = specification.planning
         if request.running and (planning.is_searching or request.omitted_nodes):

@@ -32,15 +32,22 @@ MIN_DOUBLING_SPEEDUP = 1.25
 EFFICIENT_DOUBLING_SPEEDUP = 1.8
 # A node count between two powers of two counts as too small if this search finds no layout.
 MAX_BISECTION_STEP_SECONDS = 1.0
+# A provisional sizing does not bisect below a larger node count than this (journal/first-start.md).
+MAX_QUICK_BISECTION_NODE_COUNT = 8
 
 
 @pause_collector()
-def size_job(specification: Specification, cluster: Cluster) -> Sizing:
+def size_job(
+    specification: Specification, cluster: Cluster, allows_provisional: bool = False
+) -> Sizing:
     """Return the job's range of node counts, or raise InputError if it can never fit."""
-    return try_node_sets(specification.job, cluster, partial(_size_on_nodes, specification))
+    size_on_nodes = partial(_size_on_nodes, specification, allows_provisional)
+    return try_node_sets(specification.job, cluster, size_on_nodes)
 
 
-def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
+def _size_on_nodes(
+    specification: Specification, allows_provisional: bool, cluster: Cluster
+) -> Sizing:
     job = specification.job
     planning = specification.planning
     nodes = list_node_orders(cluster.nodes)[0]
@@ -48,8 +55,8 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     graph = build_graph(job)
     work = measure_model_work(job, graph)
     if planning.plan is None:
-        min_nodes, efficient_nodes, max_nodes, node_seconds = _find_node_range(
-            job, cluster, planning.strategy
+        min_nodes, efficient_nodes, max_nodes, node_seconds, is_provisional = _find_node_range(
+            job, cluster, planning.strategy, allows_provisional
         )
         if (job.resources.min_nodes or 1) > min_nodes:
             _check_required_nodes(job, cluster, planning.strategy)
@@ -65,6 +72,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         max_nodes = min_nodes
         node_seconds = assembly.task_seconds * min_nodes  # A simulation can take half a minute.
         interval = problem.snapshot_interval
+        is_provisional = False
     return Sizing(
         min_nodes,
         max_nodes,
@@ -73,6 +81,7 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         log_bytes=get_log_bytes_per_element(interval) * work.parameter_count,
         efficient_nodes=efficient_nodes,
         writer_bytes=estimate_writer_bytes(job, graph),
+        is_provisional=is_provisional,
     )
 
 
@@ -87,9 +96,9 @@ def _check_required_nodes(job: Job, cluster: Cluster, strategy: StrategyName) ->
 
 
 def _find_node_range(
-    job: Job, cluster: Cluster, strategy: StrategyName
-) -> tuple[int, int | None, int | None, float]:
-    """Return `min_nodes`, `efficient_nodes`, `max_nodes` and `step_node_seconds`.
+    job: Job, cluster: Cluster, strategy: StrategyName, allows_provisional: bool
+) -> tuple[int, int | None, int | None, float, bool]:
+    """Return `min_nodes`, `efficient_nodes`, `max_nodes`, `step_node_seconds` and `is_provisional`.
 
     The largest nodes come first.
     """
@@ -124,8 +133,9 @@ def _find_node_range(
     count = next(filter(is_fitting, list_node_counts(len(nodes))), None)
     if count is None:
         get_check(len(nodes)).confirm_fit()
-        return len(nodes), None, None, 0.0
-    smaller = range(count // 2 + 1, count)
+        return len(nodes), None, None, 0.0, False
+    is_provisional = allows_provisional and count > MAX_QUICK_BISECTION_NODE_COUNT
+    smaller = range(count if is_provisional else count // 2 + 1, count)
     index = bisect_left(smaller, True, key=lambda count: estimate_seconds(count) is not None)
     if index < len(smaller) and not is_fitting(smaller[index]):
         index = bisect_left(smaller, True, lo=index + 1, key=is_fitting)
@@ -137,7 +147,7 @@ def _find_node_range(
         if doubled_seconds is None or seconds < EFFICIENT_DOUBLING_SPEEDUP * doubled_seconds:
             efficient_nodes = efficient_nodes or count
         if doubled_seconds is None or seconds < MIN_DOUBLING_SPEEDUP * doubled_seconds:
-            return min_nodes, efficient_nodes, count, seconds * count
+            return min_nodes, efficient_nodes, count, seconds * count, is_provisional
         count = 2 * count
         seconds = doubled_seconds
-    return min_nodes, efficient_nodes, None, seconds * count
+    return min_nodes, efficient_nodes, None, seconds * count, is_provisional
