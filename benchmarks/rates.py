@@ -29,6 +29,8 @@ CASES = [  # (model, layers, sequence length, tokens of a micro-batch)
     ("llama_1b", 1, 512, 512),
     ("llama_1b", 1, 2048, 2048),
     ("sparse_1b", 1, 2048, 2048),
+    ("olmoe_2b", 1, 256, 256),
+    ("olmoe_2b", 1, 512, 1024),
 ]
 
 

@@ -66,7 +66,8 @@ class Cost(NamedTuple):
     """The work of a pass on a full micro-batch. Kernels of one `kind` run at similar rates.
 
     With `is_int8`, the pass has the kernels of an int8 job, which have rates of their own. It
-    first quantizes `quantized_weight_count` elements, whatever its rows.
+    first quantizes `quantized_weight_count` elements, whatever its rows. A product of experts has
+    few rows for each of the `expert_weight_count` weights or sums that it visits.
     """
 
     kind: Literal["matmul", "accumulate", "attention", "rowwise"]
@@ -74,6 +75,7 @@ class Cost(NamedTuple):
     memory_bytes: float
     is_int8: bool = False
     quantized_weight_count: int = 0
+    expert_weight_count: float = 0
 
 
 @dataclass(frozen=True, eq=False)

@@ -267,10 +267,11 @@ class Experts(Operator):
         weight_elements = len(pairs) * min(active_rows, features.size) * hidden.size
         memory_bytes = self.weight_bytes * weight_elements + _count_bytes(*reads, write, write)
         flops = 2.0 * len(pairs) * active_rows * hidden.size
+        is_int8 = self._precision == Precision.INT8
         return Pass(
             phase,
             run,
-            Cost("matmul", flops, memory_bytes, self._precision == Precision.INT8),
+            Cost("matmul", flops, memory_bytes, is_int8, expert_weight_count=weight_elements),
             reads=(self._build_gate_access(shard), *reads),
             weights=weights,
             writes=(write,),
@@ -368,11 +369,18 @@ class Experts(Operator):
         sum_bytes = weight.accumulator_encoding.get_row_bytes(columns.size)
         operand_bytes = slots.encoding.get_row_bytes(1) * active_rows
         operand_bytes *= 1 + columns.size / min(rows.size, self._expert_size)
-        memory_bytes = operand_bytes + 2 * min(active_rows, rows.size) * sum_bytes
+        visited_rows = min(active_rows, rows.size)
+        cost = Cost(
+            "accumulate",
+            2.0 * active_rows * columns.size,
+            operand_bytes + 2 * visited_rows * sum_bytes,
+            weight.is_quantized,
+            expert_weight_count=visited_rows * columns.size,
+        )
         return Pass(
             Phase.WEIGHT_GRADIENT,
             lambda *arguments: run_many([arguments[:-1]], arguments[-1]),
-            Cost("accumulate", 2.0 * active_rows * columns.size, memory_bytes, weight.is_quantized),
+            cost,
             reads=(self._build_gate_access(shard), *reads),
             accumulators=(target,),
             is_gradient=True,

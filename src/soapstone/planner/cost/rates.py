@@ -62,6 +62,9 @@ UPDATE_BYTES_PER_ELEMENT = 44
 QUANTIZE_SECONDS_PER_ELEMENT = 0.45e-9
 """Time of an int8 product to quantize a weight that is not prepared."""
 
+EXPERT_SECONDS_PER_WEIGHT = 0.32e-9
+"""Time of a float32 or bfloat16 pass of experts to pack a weight, or to round and add a sum."""
+
 PREPARE_BYTES_PER_BYTE = 9
 """The memory traffic that takes as long as preparing and checking a byte of weights, each step."""
 
@@ -84,7 +87,7 @@ TASK_ROWS = 26
 INT8_TASK_ROWS = 75
 """A task takes as long as this many further rows, because it reads or quantizes all its weights."""
 
-EXPERT_TASK_ROWS = 15
+EXPERT_TASK_ROWS = 26
 INT8_EXPERT_TASK_ROWS = 2
 """The further rows for each unit of `Graph.sparsity` above 1 (journal/token-slices.md)."""
 
@@ -192,6 +195,7 @@ def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     byte_seconds += CHECKSUM_SECONDS_PER_BYTE * (cost.kind == "rowwise")
     memory_seconds = fill * cost.memory_bytes * byte_seconds
     memory_seconds += cost.quantized_weight_count * QUANTIZE_SECONDS_PER_ELEMENT
+    memory_seconds += (not cost.is_int8) * cost.expert_weight_count * EXPERT_SECONDS_PER_WEIGHT
     call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
     shortened = product_fraction * seconds
     parts = (0.0, shortened) if cost.kind == "attention" else (shortened, 0.0)
