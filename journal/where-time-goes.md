@@ -198,3 +198,12 @@ The machines mostly waited, so the remedy is in how they coordinate. Disk, netwo
 6b6efac8 prepares a stage's weights while it waits for its first input, which should shorten the fill. It has not run at this size: all runs together took 972 of the 1,000 core-hours, and the 480 machines 916.
 
 Outside the steps, all cores idle for 90 s while one core sizes the job and searches.
+
+## Questions for the next runs
+
+| Question | Smallest cluster that answers it |
+|---|---|
+| Where does a step of a 2B OLMoE go at 350 tokens a machine, and what does a byte cost there, by cause? | 96 one-core machines in four racks |
+| Does that job commit 1.6 times the tokens/s of 77115ddf, and is it predicted within 20% and 10%? | The same |
+| Does the final code train layers of the 30B model on separate machines, with the same digests? | 24 four-core machines, with two layers |
+| Is the whole model's step within twice its limit, and does it compute within 45 s of its submission? | 480 four-core machines |
