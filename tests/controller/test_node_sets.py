@@ -5,12 +5,14 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller.environment import PlanRequest
 from soapstone.controller.planning import planner_process
 from soapstone.controller.planning.planner_process import choose_plan, outline_plan
 from soapstone.controller.planning.sizing import size_job
 from soapstone.planner import fit_check, planning, problem
 from soapstone.planner.fit_check import FitCheck
 from soapstone.protocol.api import Planning, Specification
+from soapstone.protocol.encoding import compress_value
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
 from soapstone.spec.plan import Prediction
@@ -49,6 +51,35 @@ def test_a_repair_that_does_not_fit_falls_back_to_a_search(monkeypatch):
     previous = choose_plan(specification, describe_cluster(3), None)
     monkeypatch.setattr(planning, "repair_plan", refuse_repair)
     assert len(choose_plan(specification, describe_cluster(2), previous).nodes) == 2
+
+
+@pytest.mark.parametrize(
+    ("node_count", "options", "is_background", "is_preliminary"),
+    [
+        (3, Planning(), False, True),
+        (2, Planning(), False, False),
+        (3, Planning(), True, False),
+        (3, Planning("data"), False, False),
+        (3, Planning(search_seconds=0.1), False, False),
+    ],
+)
+def test_only_the_default_search_for_many_idle_nodes_is_quick(
+    monkeypatch, node_count, options, is_background, is_preliminary
+):
+    search_strategy = Mock(wraps=planning.search_strategy)
+    monkeypatch.setattr(planning, "search_strategy", search_strategy)
+    monkeypatch.setattr(planner_process, "MIN_PRELIMINARY_NODE_COUNT", 3)
+    specification = compress_value(Specification(describe_job(64, 1), options))
+    request = PlanRequest(
+        job_id="job",
+        specification=specification,
+        cluster=describe_cluster(node_count),
+        previous=None,
+        is_background=is_background,
+    )
+    outline = planner_process.answer_request(request)
+    assert search_strategy.call_args.args[-1] == is_preliminary
+    assert outline.is_preliminary == outline.may_improve == is_preliminary
 
 
 def test_no_set_below_min_nodes_is_planned():

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from soapstone.planner.layout import RecomputationScope
 from soapstone.planner.planning import plan_job, search_nodes
 from soapstone.planner.problem import Problem
+from soapstone.planner.search import finalists
 from soapstone.planner.search.candidates import Explorer
 from soapstone.planner.search.finalists import _Search, get_default_seconds, simulate_strategy
 from soapstone.planner.search.moves import Proposer
@@ -212,3 +213,15 @@ def test_the_estimate_of_data_parallelism_has_no_wait_for_slots():
 def test_a_short_job_on_few_nodes_gets_a_short_search(node_count, last_step, expected_seconds):
     problem = Problem(describe_job(batch_size=4, last_step=last_step), describe_cluster(node_count))
     assert get_default_seconds(problem, 4.0) == pytest.approx(expected_seconds)
+
+
+def test_a_quick_search_ends_once_it_stalls(monkeypatch):
+    def count_simulations(is_quick):
+        search = _Search(Explorer(problem, "search"), is_quick)
+        search.run(1.0)
+        assert search.best is not None
+        return len(search._tried)
+
+    monkeypatch.setattr(finalists, "_MAX_STALLED_SECONDS", 0.1)
+    problem = Problem(describe_job(64, 2), describe_cluster(3))
+    assert count_simulations(is_quick=True) < count_simulations(is_quick=False) / 2

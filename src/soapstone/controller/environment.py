@@ -93,6 +93,8 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     may_improve: bool = False
     # By how much less node losses are expected to delay a step than with the `running` plan.
     saved_loss_seconds: float = 0.0
+    # True if the search was cut short, so that the job's nodes could start.
+    is_preliminary: bool = False
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):

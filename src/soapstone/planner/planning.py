@@ -67,16 +67,17 @@ def plan_job(
     previous: Plan | None = None,
     search_seconds: float | None = None,
     keeps_stages: bool = False,
+    is_quick: bool = False,
 ) -> Plan:
     """Return a plan on all nodes of `cluster`, or raise InputError if nothing fits.
 
     With `previous`, chunks stay with the owners that remain, and `search` starts from that plan.
     The predicted step time is then the estimator's, because a job is waiting for the plan.
     If it `keeps_stages`, only the replicas change, unless that would waste too many nodes, or
-    frequent losses make a single stage faster.
+    frequent losses make a single stage faster. A first search that `is_quick` ends once it stalls.
     """
     if previous is None:
-        return find_plan(job, cluster, strategy_name, search_seed, search_seconds).plan
+        return find_plan(job, cluster, strategy_name, search_seed, search_seconds, is_quick).plan
     start_time = time.perf_counter()
     problem = Problem(job, cluster)
     check_totals(problem)
@@ -99,6 +100,7 @@ def find_plan(
     strategy_name: StrategyName = "search",
     search_seed: int = 0,
     search_seconds: float | None = None,
+    is_quick: bool = False,
 ) -> SimulatedPlan:
     """Return a job's first plan on all nodes of `cluster`, with its simulation."""
     start_time = time.perf_counter()
@@ -107,7 +109,7 @@ def find_plan(
     if strategy_name == "random":
         finalist = _draw_finalist(problem, Random(search_seed), {})
     else:
-        finalist = search_strategy(problem, strategy_name, search_seed, search_seconds)
+        finalist = search_strategy(problem, strategy_name, search_seed, search_seconds, is_quick)
     return _build_result(problem, finalist, time.perf_counter() - start_time)
 
 

@@ -1,5 +1,6 @@
 """The planner's process, which answers `PlanRequest`s on standard input until that closes."""
 
+import gc
 import os
 import signal
 import sys
@@ -44,6 +45,8 @@ from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix,
 MIN_BACKGROUND_SECONDS = 60.0
 MAX_BACKGROUND_SECONDS = 180.0
 BACKGROUND_STEP_COUNT = 10
+# This many nodes start on a preliminary plan, and the whole search runs beside their first steps.
+MIN_PRELIMINARY_NODE_COUNT = 128
 
 
 def get_background_seconds(predicted: Prediction) -> float:
@@ -64,6 +67,7 @@ def choose_plan(
     cluster: Cluster,
     previous: Plan | None,
     keeps_stages: bool = False,
+    is_quick: bool = False,
 ) -> Plan:
     """Plan as the user asked. A given plan that has lost nodes is repaired like any other.
 
@@ -86,7 +90,7 @@ def choose_plan(
         if previous is not None:
             with suppress(InputError):  # A repair tries only a few shapes.
                 return plan(previous=previous, keeps_stages=keeps_stages)
-        return plan(search_seconds=seconds)
+        return plan(search_seconds=seconds, is_quick=is_quick)
 
     return try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
 
@@ -171,10 +175,17 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
                 return simulate_eviction(specification, cluster, running, request.omitted_nodes)
             return find_replacement(specification, cluster, running)
         previous = decompress_broadcast(request.previous, Plan) if request.previous else None
-        plan = choose_plan(specification, cluster, previous, request.keeps_stages)
+        is_preliminary = (
+            planning.is_searching
+            and not (previous or request.is_background or planning.search_seconds)
+            and len(cluster.nodes) >= MIN_PRELIMINARY_NODE_COUNT
+        )
+        plan = choose_plan(specification, cluster, previous, request.keeps_stages, is_preliminary)
         may_improve = get_background_seconds(plan.predicted) > (planning.search_seconds or 0)
         return msgspec.structs.replace(
-            outline_plan(specification.job, plan), may_improve=may_improve
+            outline_plan(specification.job, plan),
+            may_improve=may_improve or is_preliminary,
+            is_preliminary=is_preliminary,
         )
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)
@@ -196,11 +207,13 @@ def main() -> None:
     output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     decoder = msgspec.msgpack.Decoder(Request)
+    gc.disable()  # A collection after a large search takes seconds, so the answer comes first.
     while True:
         prefix = decode_prefix(_read_or_exit(PREFIX_BYTES))
         request = decode_body(decoder, prefix, _read_or_exit(prefix.body_bytes))
         output.write(encode_frame(answer_request(request)))
         output.flush()
+        gc.collect()
 
 
 if __name__ == "__main__":

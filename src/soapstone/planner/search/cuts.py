@@ -1,12 +1,13 @@
 """The cuts between stages that balance the groups' time, within their memory."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.planner.cost.operator_costs import Array, Column
+from soapstone.planner.cost.operator_costs import Array, Column, StageCost
 from soapstone.planner.layout import Layout, Placement
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count
@@ -61,6 +62,13 @@ def choose_cuts(
     return tuple(cutter.cuts.tolist())
 
 
+def _raise_power(values: Array, exponent: int) -> Array:
+    """Raise `values` in place to a power of two, several times as fast as `**` does."""
+    for _ in range(exponent.bit_length() - 1):
+        values *= values
+    return values
+
+
 class _Cutter:
     """Holds `cuts`, which start in proportion to the groups' speeds.
 
@@ -87,46 +95,42 @@ class _Cutter:
             * get_fill(problem.job, tokens)
         )
         work_fractions = balance.list_work_fractions(len(numbers))
-        meters: dict[Placement, list[Array]] = {}
-        for stage in dict.fromkeys(stages):
+        element_bytes = sum(problem.get_format(True, flag)[0] for flag in (False, True))
+        written_bytes = problem.written_bytes_per_element / 2
+        # The factors on a style's prefix costs that give a stage's seconds, state and slots.
+        factors = np.zeros((3, len(stages), len(StageCost._fields)))
+        byte_seconds = np.zeros(len(stages))
+        style_stages = defaultdict(list)
+        for index, stage in enumerate(stages):
             group = stages[0].group if is_uniform else stage.group
-            prefix = stage.style.prefix_costs[: stop + 1]
             share = group.get_makespan(count * lap_counts[group]) / lap_counts[group]
             share /= work_fractions[numbers[group]]
-            weights = prefix[:, Column.WEIGHT_ELEMENTS]
-            seconds = prefix[:, :6] @ (
-                1,
-                1,
-                1,
-                *np.multiply(group.transfer_seconds, group.mean_speed),
-            )
-            # A node also exchanges, updates and stores its stage's parameters.
-            element_bytes = sum(problem.get_format(True, flag)[0] for flag in (False, True))
-            element_bytes *= 1 - 1 / len(group.replicas)
-            element_bytes += problem.written_bytes_per_element / 2 / len(group.replicas)
             cost = group.remote_cost
-            byte_seconds = (
-                cost.core_seconds + balance.link_weight * cost.seconds
-            ) * group.mean_speed
-            meters[stage] = [
-                share * seconds
-                + prefix[:, Column.EXCHANGED_ELEMENTS] * element_bytes * cost.core_seconds,
-                share * live_bytes / group.width * byte_seconds,
-                weights
-                * sum(problem.resident_bytes[: stage.residency])
-                / max(1, stage.group.arena_bytes),
-                prefix[:, Column.SAVED_BYTES] / max(1, stage.group.arena_bytes),
-            ]
-        self._seconds, self._cut_seconds, state, slots = map(
-            np.array, zip(*(meters[stage] for stage in stages), strict=True)
-        )
+            transfer_seconds = (share * group.mean_speed * s for s in group.transfer_seconds)
+            factors[0, index, :6] = (share, share, share, *transfer_seconds)
+            # A node also exchanges, updates and stores its stage's parameters.
+            factors[0, index, Column.EXCHANGED_ELEMENTS] = cost.core_seconds * (
+                element_bytes + (written_bytes - element_bytes) / len(group.replicas)
+            )
+            arena_share = 1 / max(1, stage.group.arena_bytes)
+            resident_bytes = sum(problem.resident_bytes[: stage.residency])
+            factors[1, index, Column.WEIGHT_ELEMENTS] = resident_bytes * arena_share
+            factors[2, index, Column.SAVED_BYTES] = arena_share
+            link_seconds = cost.core_seconds + balance.link_weight * cost.seconds
+            byte_seconds[index] = share * link_seconds * group.mean_speed / group.width
+            style_stages[stage.style].append(index)
+        prefixes = np.empty((3, len(stages), stop + 1))
+        for style, indices in style_stages.items():
+            prefixes[:, indices] = factors[:, indices] @ style.prefix_costs[: stop + 1].T
+        self._seconds, state, slots = prefixes
+        self._cut_seconds = np.outer(byte_seconds, live_bytes)
         self.cuts = self._divide_work(balance.growth)
         # Early stages hold more micro-batches, as far as the cluster's memory allows.
-        extra = slots * np.linspace(len(numbers) - 1, 0, len(stages))[:, None]
-        spare = 0.8 * len(numbers) - self._sum_stages(state + slots).sum()
-        self._memory = (
-            state + slots + extra * np.clip(spare / (1e-9 + self._sum_stages(extra).sum()), 0, 1)
-        )
+        extra_counts = np.linspace(len(numbers) - 1, 0, len(stages))
+        slot_sizes = self._sum_stages(slots)
+        spare = 0.8 * len(numbers) - (self._sum_stages(state) + slot_sizes).sum()
+        extra_counts *= np.clip(spare / (1e-9 + extra_counts @ slot_sizes), 0, 1)
+        self._memory = state + slots * (1 + extra_counts[:, None])
         self._step_seconds = self._sum_stages(self._seconds).sum() / len(numbers)
 
     def improve_lap(self, start: int, stop: int) -> None:
@@ -147,19 +151,18 @@ class _Cutter:
         lap = stages[start:stop, None, None]
         first = windows[:-1, :, None]
         last = windows[1:, None]
-        times = other_times[lap] + self._seconds[lap, last] - self._seconds[lap, first]
-        times += self._cut_seconds[lap, last] + self._cut_seconds[lap, first]
+        times = other_times[lap] + self._seconds[lap, last] + self._cut_seconds[lap, last]
+        times = times + (self._cut_seconds[lap, first] - self._seconds[lap, first])
         sizes = other_sizes[lap] + self._memory[lap, last] - self._memory[lap, first]
-        costs = (times / self._step_seconds).clip(0, 1e4) ** _TIME_POWER
-        costs = np.where(first < last, costs + sizes.clip(0, 1e3) ** _MEMORY_POWER, np.inf)
-        totals = np.zeros(2 * _WINDOW + 1)
-        choices = []
-        for cost in costs:
-            choices.append((sums := cost + totals[:, None]).argmin(axis=0))
-            totals = sums.min(axis=0)
+        costs = _raise_power((times / self._step_seconds).clip(0, 1e4), _TIME_POWER)
+        costs += _raise_power(sizes.clip(0, 1e3), _MEMORY_POWER)
+        costs[first >= last] = np.inf
+        for earlier, cost in pairwise(costs):
+            cost += earlier.min(axis=0)[:, None]
+        choices = costs.argmin(axis=1)
         position = 0
         for offset in reversed(range(stop - start)):
-            position = choices[offset][position]
+            position = choices[offset, position]
             cuts[start + offset] = windows[offset, position]
 
     def _sum_stages(self, prefixes: Array) -> Array:
@@ -176,14 +179,15 @@ class _Cutter:
         lap_counts = Counter(groups)
         cuts = [self._seconds.shape[1] - 1]
         needs = dict(zip(groups, (1 / self._seconds[:, -1]).tolist(), strict=True))
+        cut_costs = 2 * self._cut_seconds
         for stage in range(len(groups) - 1, 0, -1):
             group = groups[stage]
             seconds = self._seconds[stage]
             stop = cuts[-1]
             total_need = sum(needs.values())
             part = needs[group] / total_need / sum(growth**-lap for lap in range(lap_counts[group]))
-            errors = abs(seconds - seconds[stop] * (1 - part)) + 2 * self._cut_seconds[stage]
-            cuts.append(stage + int(errors[stage:stop].argmin()))
+            errors = abs(seconds[stage:stop] - seconds[stop] * (1 - part))
+            cuts.append(stage + int((errors + cut_costs[stage, stage:stop]).argmin()))
             used = total_need * (1 - seconds[cuts[-1]] / seconds[stop])
             lap_counts[group] -= 1
             needs[group] = max(1e-9 * total_need, needs[group] - used) * bool(lap_counts[group])

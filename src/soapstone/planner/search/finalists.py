@@ -37,6 +37,11 @@ _FEW_NODE_GAIN = 0.05
 _MAX_COST_RATIO = 1.3
 """A candidate whose estimate exceeds this multiple of the best simulated step is not simulated."""
 
+_MIN_PROGRESS = 0.01
+_MAX_STALLED_ESTIMATE_SECONDS = 2.0
+_MAX_STALLED_SECONDS = 15.0
+"""A quick search's first estimates, and the search, end after so long without `_MIN_PROGRESS`."""
+
 _MAX_FAILURE_COUNT = 6
 _NEIGHBOR_COUNT = 20
 
@@ -114,14 +119,19 @@ def _record_failure(explorer: Explorer, candidate: Candidate, error: DoesNotFitE
 
 
 def search_strategy(
-    problem: Problem, name: SearchName = "search", seed: int = 0, seconds: float | None = None
+    problem: Problem,
+    name: SearchName = "search",
+    seed: int = 0,
+    seconds: float | None = None,
+    is_quick: bool = False,
 ) -> Finalist:
     """Return the fastest strategy found in `seconds` of effort, or raise InputError if none fits.
 
     Estimates and simulations take turns. `seconds` only decides where their sequence ends, so more
-    time never gives a slower plan. It does not end before one plan fits.
+    time never gives a slower plan. It does not end before one plan fits. A search that `is_quick`
+    also ends once it stalls, which can cost a few percent (journal/first-start.md).
     """
-    search = _Search(Explorer(problem, name, seed))
+    search = _Search(Explorer(problem, name, seed), is_quick)
     try:
         search.run(seconds if name == "search" else None)
     except InputError:
@@ -137,13 +147,15 @@ def search_strategy(
 class _Search:
     """Simulates the candidates of `explorer`, each at most once, and keeps the `best`."""
 
-    def __init__(self, explorer: Explorer) -> None:
+    def __init__(self, explorer: Explorer, is_quick: bool = False) -> None:
         self._explorer = explorer
+        self._is_quick = is_quick
         self._problem = explorer.problem
         self.best: Finalist | None = None
         self._best_candidate: Candidate | None = None
         self._best_cost = inf
         self._effort = 0.0
+        self._progress_effort = 0.0
         self._errors: dict[Layout, DoesNotFitError] = {}
         self._tried: set[tuple[float, float]] = set()
 
@@ -151,10 +163,16 @@ class _Search:
         explorer = self._explorer
         problem = self._problem
         default_seconds = MIN_SEARCH_SECONDS
+        cost, progress_effort = inf, 0.0
         while explorer.explore(min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
             if not self._has_time(max(explorer.effort, get_effort(problem, first)), seconds):
                 return
+            if explorer.get_cost(first) < (1 - _MIN_PROGRESS) * cost:
+                cost, progress_effort = explorer.get_cost(first), explorer.effort
+            is_stalled = explorer.effort > progress_effort + _MAX_STALLED_ESTIMATE_SECONDS
+            if self._is_quick and is_stalled and first.estimate.memory_ratio <= 1:
+                break
             default_seconds = get_default_seconds(problem, first.estimate.step_seconds)
             if explorer.builder.is_baseline:
                 default_seconds = min(default_seconds / 4, _BASELINE_SEARCH_SECONDS)
@@ -169,15 +187,23 @@ class _Search:
             if not self._has_time(2 * get_effort(problem, candidate), seconds):
                 return
             self._simulate_unequal_shards(candidate)
+        stalled_seconds = _MAX_STALLED_SECONDS if self._is_quick else inf
         seconds = default_seconds if seconds is None else seconds
         if not (explorer.builder.is_baseline or self._simulate_regular(candidate, seconds)):
             return
-        while explorer.effort + self._effort + (effort := get_effort(problem, candidate)) < seconds:
+
+        def has_effort(candidate: Candidate) -> bool:
+            limit = min(seconds, self._progress_effort + stalled_seconds)
+            return explorer.effort + self._effort + get_effort(problem, candidate) <= limit
+
+        while has_effort(candidate):
             best = self._choose_candidate()
             is_due = best is None or self._effort > 2 * explorer.effort
-            if is_due and explorer.explore(1.1 * explorer.effort + effort / 4):
+            if is_due and explorer.explore(
+                1.1 * explorer.effort + get_effort(problem, candidate) / 4
+            ):
                 continue
-            if best is None or explorer.effort + self._effort + get_effort(problem, best) > seconds:
+            if best is None or not has_effort(best):
                 return
             if not self._simulate_candidate(candidate := best):
                 _record_failure(explorer, best, self._errors[best.layout])
@@ -243,6 +269,8 @@ class _Search:
         scale = 1.0 if strategy else simulation.step_seconds / candidate.estimate.step_seconds
         if strategy is None:
             self._explorer.record_simulation(candidate, seconds)
+        if seconds * candidate.penalty < (1 - _MIN_PROGRESS) * self._best_cost:
+            self._progress_effort = self._explorer.effort + self._effort
         if seconds * candidate.penalty < self._best_cost:
             self.best = Finalist(assembly, simulation, scale)
             self._best_candidate = candidate
