@@ -637,7 +637,8 @@ class StepWork(msgspec.Struct, frozen=True):
     background_seconds: float = 0.0
     # The traffic of the worker's host, for each of its cores.
     network_gb: float = 0.0
-    # The mean time for which the host's cores were busy or stolen, without the executor's.
+    # The mean time for which the host's cores were busy or stolen, without that of the worker's
+    # threads other than the mesh's.
     host_seconds: float = 0.0
     # The part of the work that the node's bfloat16 speedup shortens.
     bfloat16_gflop_per_core: float = 0.0

@@ -190,14 +190,18 @@ def _measure_cpu_share(seconds: float) -> float:
 def _read_totals(executor_id: int) -> _Totals:
     kernel_ids = {t.native_id for t in threading.enumerate() if t.name.startswith("kernel-")}
     kernel_ids.add(executor_id)
-    threads = psutil.Process().threads()
+    mesh_ids = {t.native_id for t in threading.enumerate() if t.name == "mesh"}
+    threads = {t.id: t.user_time + t.system_time for t in psutil.Process().threads()}
     cpu = psutil.cpu_times()
-    seconds = sum(t.user_time + t.system_time for t in threads if t.id not in kernel_ids)
-    executor_seconds = sum(t.user_time + t.system_time for t in threads if t.id == executor_id)
+    background = {i: s / pool.get_thread_count() for i, s in threads.items() if i not in kernel_ids}
+    # The simulator charges packing, adding and storing apart from the cost of a byte.
+    modelled_seconds = threads.get(executor_id, 0.0) + sum(
+        background[i] for i in background.keys() - mesh_ids
+    )
     host_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal
     interfaces = psutil.net_io_counters(pernic=True)
     return _Totals(
-        seconds / pool.get_thread_count(),
-        host_seconds / _HOST_CPU_COUNT - executor_seconds,
+        sum(background.values()),
+        host_seconds / _HOST_CPU_COUNT - modelled_seconds,
         Counter({n: c.bytes_sent + c.bytes_recv for n, c in interfaces.items() if n != "lo"}),
     )

@@ -121,14 +121,25 @@ def test_differences_in_speed_count_only_beyond_the_probes_noise(deviation, expe
     assert [round(node.gflops_per_core) for node in membership.list_usable()] == expected
 
 
-def test_a_disturbed_probe_gets_a_bounded_deviation_and_each_node_keeps_its_cost_per_byte():
-    nodes = [replace(node, cores=1, speed_deviation=0.25) for node in build_cluster(3).nodes]
+def test_a_disturbed_probe_gets_a_bounded_deviation_and_noisy_costs_per_byte_shrink():
+    nodes = [replace(node, cores=1, speed_deviation=0.25) for node in build_cluster(5).nodes]
     environment, membership = join_nodes(nodes)
-    for node, seconds in zip(nodes, [4.0, 5.0, 7.0], strict=True):
+    for node, seconds in zip(nodes, [0.5, 4.0, 5.0, 7.0, 20.0], strict=True):
         membership.record_links(node.name, replace(LINKS, network_cpu_seconds_per_gb=seconds))
     request_link_measurements(environment, membership)
-    figures = [(n.speed_deviation, n.network_cpu_seconds_per_gb) for n in membership.list_usable()]
-    assert figures == [(0.12, 4.0), (0.12, 5.0), (0.12, 7.0)]
+    assert {node.speed_deviation for node in membership.list_usable()} == {0.12}
+    costs = [node.network_cpu_seconds_per_gb for node in membership.list_usable()]
+    assert costs == pytest.approx([0.5, 4.277, 5.0, 6.328, 20.0], abs=1e-3)
+
+
+def test_like_nodes_share_their_speedup_and_a_node_without_bfloat16_keeps_its_own():
+    speedups = [1.0, 1.7, 1.9, 2.0, 2.3]
+    pairs = zip(build_cluster(5).nodes, speedups, strict=True)
+    environment, membership = join_nodes([replace(n, bfloat16_speedup=s) for n, s in pairs])
+    for name in list(membership.members):
+        membership.record_links(name, LINKS)
+    request_link_measurements(environment, membership)
+    assert [node.bfloat16_speedup for node in membership.list_usable()] == [1.0] + [1.9] * 4
 
 
 def test_a_rate_from_a_past_congestion_is_measured_again():

@@ -135,6 +135,13 @@ def test_a_step_of_mostly_traffic_calibrates_each_hosts_cost_and_no_compute_rate
     assert factors == pytest.approx([0.9, 1, 1, 1.1, 1.4, 1])
 
 
+def test_one_step_replaces_a_cost_per_byte_that_was_measured_under_load():
+    host_seconds = 3.0 + 10.0 * IDLE_HOST_CORES
+    work = StepWork(1.0, 10.0, network_gb=get_gb(9.0), host_seconds=host_seconds)
+    node = sample_work(SpeedTracker(), dict.fromkeys(NODES, work))["node0"]
+    assert get_gb(9.0) * node.network_cpu_seconds_per_gb == pytest.approx(3.0)
+
+
 def test_the_deviation_is_that_of_each_sample_from_the_estimate_before_it():
     tracker = SpeedTracker()
     sample_work(tracker, {})

@@ -37,6 +37,18 @@ FAST_JOIN_DEVIATIONS = 3.0
 hardware thread is idle, and a step waits for its most overrated node (journal/join-speeds.md).
 """
 
+LASTING_COST_FRACTION = 0.7
+"""The part of a node's log difference in CPU time per byte at join that its steps show too."""
+
+MAX_COST_ERROR = log(1.4)
+"""Load can only add to a host's time, so a sample this far below the estimate replaces it."""
+
+
+def shrink_join_cost(seconds_per_gb: float, median_seconds_per_gb: float) -> float:
+    """Return the cost of traffic to expect of a node that measured `seconds_per_gb` at join."""
+    ratio = seconds_per_gb / median_seconds_per_gb
+    return median_seconds_per_gb * exp(LASTING_COST_FRACTION * log(ratio))
+
 
 def shrink_join_speed(gflops: float, median_gflops: float, deviation: float) -> float:
     """Return the part of a node's `gflops` at join that noise of `deviation` cannot explain."""
@@ -152,7 +164,8 @@ class Calibrator:
             ratio = seconds / sum(work.network_seconds for work in group)
             for name in (work.node.name for work in group if 0 < ratio <= MAX_NETWORK_CPU):
                 mean = self._network_means.get(name, _PROFILE)
-                self._network_means[name] = mean.add_sample(ratio)
+                is_outdated = mean.logarithm - log(ratio) > MAX_COST_ERROR
+                self._network_means[name] = (_LogMean() if is_outdated else mean).add_sample(ratio)
 
     def add_rate(self, rate: float) -> None:
         """Add the compute rate of the median node, as a multiple of its profile's."""

@@ -1,22 +1,35 @@
 """Has new nodes measure their links, all at the same time, and later repeats that."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import cycle, islice
 from statistics import median, median_high
 
 from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment
-from soapstone.controller.nodes.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
+from soapstone.controller.nodes.calibration import (
+    MAX_JOIN_DEVIATION,
+    shrink_join_cost,
+    shrink_join_speed,
+)
 from soapstone.controller.nodes.membership import Member, Membership
 from soapstone.controller.nodes.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SECONDS
 from soapstone.protocol.messages import MIN_SPEED_CORRECTION_FACTOR, MeasureLinks
+from soapstone.spec.cluster import Node
 
 PEER_COUNT = 3
 MEASUREMENT_SECONDS = 2.0
 MAX_NOISE_FACTOR = 2.5
 REMEASUREMENT_INTERVAL_SECONDS = 1200.0
+
+_NOISE_FACTORS = {
+    "network_gbit_s": MAX_NOISE_FACTOR,
+    "network_cpu_seconds_per_gb": MAX_NOISE_FACTOR,
+    "bfloat16_speedup": 1.3,
+    "int8_speedup": 1.3,
+}
+"""A figure that differs from the median by a larger factor is that of other hardware."""
 
 
 def request_link_measurements(environment: Environment, membership: Membership) -> None:
@@ -110,24 +123,32 @@ def _repeat_measurements(environment: Environment, members: list[Member]) -> Non
 def _pool_measurements(membership: Membership) -> None:
     """Give like nodes their median figures, unless a node's differ by more than noise does.
 
-    A link rate depends on the node's few peers as much as on the node. Its CPU time per byte is
-    the node's own, and is not pooled.
+    A link rate depends on the node's few peers as much as on the node, and a speedup on a few short
+    windows. Its speed and its CPU time per byte are partly the node's own.
     """
     measured = [m for m in membership.members.values() if m.node.round_trip_ms is not None]
     if all(member.has_pooled_links for member in measured) or not membership.is_settled():
         return
+    keys = (*_NOISE_FACTORS, "gflops_per_core", "speed_deviation")
     for group in _group_by_cores(measured).values():
-        gbit_s = median(member.node.network_gbit_s for member in group)
-        gflops = median(member.node.gflops_per_core for member in group)
-        deviation = median(member.node.speed_deviation for member in group)
+        medians = {key: median(getattr(member.node, key) for member in group) for key in keys}
         for member in (member for member in group if not member.has_pooled_links):
-            figures = {"speed_deviation": min(deviation, MAX_JOIN_DEVIATION)}
-            if gbit_s / MAX_NOISE_FACTOR < member.node.network_gbit_s < gbit_s * MAX_NOISE_FACTOR:
-                figures["network_gbit_s"] = gbit_s
-            if gflops and (own_gflops := member.node.gflops_per_core):
-                figures["gflops_per_core"] = shrink_join_speed(own_gflops, gflops, deviation)
-            membership.set_profile(replace(member.node, **figures))
+            membership.set_profile(_pool_figures(member.node, medians))
             member.has_pooled_links = True
+
+
+def _pool_figures(node: Node, medians: Mapping[str, float]) -> Node:
+    figures = {
+        key: medians[key]
+        for key, factor in _NOISE_FACTORS.items()
+        if medians[key] / factor < getattr(node, key) < medians[key] * factor
+    }
+    if (key := "network_cpu_seconds_per_gb") in figures:
+        figures[key] = shrink_join_cost(node.network_cpu_seconds_per_gb, medians[key])
+    deviation = medians["speed_deviation"]
+    if (gflops := medians["gflops_per_core"]) and node.gflops_per_core:
+        figures["gflops_per_core"] = shrink_join_speed(node.gflops_per_core, gflops, deviation)
+    return replace(node, speed_deviation=min(deviation, MAX_JOIN_DEVIATION), **figures)
 
 
 def _group_by_cores(members: list[Member]) -> dict[int, list[Member]]:
