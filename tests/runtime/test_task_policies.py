@@ -113,6 +113,7 @@ def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, phase, 
     random = Random(seed)
     monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", random.choice([5, 11, 16]))
     monkeypatch.setattr(slicing, "_MIN_EXPERT_ROW_FRACTION", 1e-3)
+    monkeypatch.setattr("soapstone.program.slots.MAX_GRADIENT_FRAME_COUNT", 1 + seed % 2)
     dense_families = ["gpt2", "llama", "mistral", "qwen2", "qwen3"]
     family = random.choice(dense_families if seed < 15 else SPARSE_FAMILIES)
     job = build_tiny_job(

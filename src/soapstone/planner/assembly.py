@@ -22,6 +22,7 @@ from soapstone.planner.memory.slots import (
 )
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count, get_step_tokens
+from soapstone.program.instructions import Pool
 from soapstone.program.lowering import Lowering, lower_strategy
 from soapstone.program.slicing import find_sliceable_phases
 from soapstone.program.slots import TaskLayout, count_lanes, get_slot_bytes
@@ -84,9 +85,9 @@ class Assembler:
             sliced_count=forward_count * (Slicing.FORWARD in phases),
             backward_sliced_count=backward_count * (Slicing.INPUT_GRADIENT in phases),
         )
-        slicings = replace(self._slices, micro_batch_count=self._count).list_slicings()
+        self._slicings = replace(self._slices, micro_batch_count=self._count).list_slicings()
         self._lowerings = [
-            lower_strategy(job, problem.graph, strategy, mode, slicings=slicings)
+            lower_strategy(job, problem.graph, strategy, mode, slicings=self._slicings)
             for mode in job.list_modes()
         ]
         fill = get_fill(job, strategy.micro_batch_tokens)
@@ -174,13 +175,17 @@ class Assembler:
             sent_bytes / options.width * hardware.nic_byte_seconds[options.replicas[0][0]]
         )
         path_seconds = seconds[:, :2].sum(axis=1) @ shares / self._count
-        ranks = (self._lowerings[0].list_variants(stage, rank) for rank in range(options.width))
+        ranks = [
+            self._lowerings[0].select_variants(stage, rank, self._slicings)
+            for rank in range(options.width)
+        ]
         return SlotDemand(
             np.array(options.replicas),
             np.array([max(map(get_slot_bytes, variants)) for variants in ranks]),
             shares,
             task_seconds,
             path_seconds + transfer_seconds + 2 * hardware.round_trip_seconds,
+            max(template.pool_bytes[Pool.GRADIENT_FRAME] for template in ranks[0]),
         )
 
     def _find_excess(self, assembly: Assembly) -> DoesNotFitError | None:

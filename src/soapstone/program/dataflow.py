@@ -27,12 +27,10 @@ from soapstone.program.instructions import (
     Template,
     View,
     Wait,
+    build_copy,
 )
 from soapstone.program.shards import TokenBudget
 from soapstone.spec.plan import Phase
-
-_COPY_TREE = np.zeros(1, np.int64)
-
 
 _Parts = tuple[tuple[TreePath, Region], ...]
 """The subtrees and regions of several pieces. All layers have the same few."""
@@ -193,7 +191,7 @@ class Dataflow:
             return self._transfer_piece(piece, target, encoding, location, phase, pending)
         received = self._transfer_piece(piece, None, encoding, location, phase, pending)
         target = target or self.allocate_view(received.region, tensor.encoding)
-        pending[location.rank].before.append(Combine(target, (received,), _COPY_TREE, "sum"))
+        pending[location.rank].before.append(build_copy(target, received))
         return target
 
     def _transfer_piece(
@@ -234,7 +232,7 @@ class Dataflow:
         self, source: View, pool: Pool, encoding: Encoding, instructions: list[Instruction]
     ) -> View:
         copy = self.allocate_view(source.region, encoding, pool)
-        instructions.append(Combine(copy, (source,), _COPY_TREE, "sum"))
+        instructions.append(build_copy(copy, source))
         return copy
 
     def _get_template(self, location: Location) -> Template:

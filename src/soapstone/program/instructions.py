@@ -20,6 +20,7 @@ from soapstone.graph.tensor import Parameter, Reduction, Region
 from soapstone.spec.plan import Phase
 
 _FLOPS_PER_BYTE = 4.0
+_COPY_TREE = np.zeros(1, np.int64)
 
 
 class Pool(IntEnum):
@@ -31,6 +32,7 @@ class Pool(IntEnum):
     GRADIENT_INBOX = 3
     FORWARD_OUTBOX = 4
     GRADIENT_OUTBOX = 5
+    GRADIENT_FRAME = 6  # Buffers that live from one slice of an input gradient to a later one.
 
 
 INBOXES = {Phase.FORWARD: Pool.FORWARD_INBOX, Phase.INPUT_GRADIENT: Pool.GRADIENT_INBOX}
@@ -188,6 +190,11 @@ class Yield:
 
 
 Instruction = Compute | Combine | Send | Receive | Wait | Gather | Clear | Flush | WaitFlush | Yield
+
+
+def build_copy(output: View, source: View) -> Combine:
+    """Return the instruction that copies `source` to `output`."""
+    return Combine(output, (source,), _COPY_TREE, "sum")
 
 
 def list_buffers(instruction: Instruction) -> Sequence[Buffer]:

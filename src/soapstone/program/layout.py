@@ -16,6 +16,7 @@ from soapstone.program.instructions import (
     list_buffers,
     list_in_place_pairs,
 )
+from soapstone.spec.plan import Phase
 
 ALIGNMENT_BYTES = 64
 
@@ -85,8 +86,10 @@ def lay_out_template(template: Template) -> None:
     first_uses: _Uses = {}
     last_uses: _Uses = {}
     piece = position = 0
-    for instructions in template.phases.values():
+    first_pieces: dict[Phase, int] = {}
+    for phase, instructions in template.phases.items():
         piece += 1
+        first_pieces[phase] = piece
         for instruction in instructions:
             position += 1
             piece += type(instruction) is Yield
@@ -96,13 +99,22 @@ def lay_out_template(template: Template) -> None:
                 first_uses.setdefault(buffer, use)
     aliases = _merge_in_place_buffers(template, first_uses, last_uses)
     pools: dict[Pool, dict[Buffer, Lifetime]] = {pool: {} for pool in Pool}
+    gradient_pieces = range(first_pieces[Phase.INPUT_GRADIENT], first_pieces[Phase.WEIGHT_GRADIENT])
     for buffer, (first_piece, first) in first_uses.items():
         last_piece, last = last_uses[buffer]
         if buffer.pool != Pool.SCRATCH:
             first = 0
             last = position
         elif first_piece != last_piece:
-            buffer.pool = Pool.FRAME
+            is_temporary = first_piece in gradient_pieces and last_piece in gradient_pieces
+            buffer.pool = Pool.GRADIENT_FRAME if is_temporary else Pool.FRAME
+            # These go first, so that all others leave one gap for the copies of the gradients.
+            if (
+                gradient_pieces[1:]
+                and first_piece < gradient_pieces[0]
+                and last_piece > gradient_pieces[-1]
+            ):
+                first = 0
         pools[buffer.pool][buffer] = Lifetime(first, last, buffer.size_bytes)
     for pool, lifetimes in pools.items():
         offsets, template.pool_bytes[pool] = assign_offsets(list(lifetimes.values()))

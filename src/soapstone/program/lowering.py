@@ -76,6 +76,11 @@ class Lowering:
         sliced = {key: templates[stage] for key, templates in self.sliced_templates.items()}
         return {Slicing.NONE: self.templates[stage][rank]} | sliced
 
+    def select_variants(self, stage: int, rank: int, slicings: Iterable[Slicing]) -> list[Template]:
+        """Return the template that a rank runs for micro-batches with each of `slicings`."""
+        variants = self.get_rank_variants(stage, rank)
+        return [variants.get(slicing, variants[Slicing.NONE]) for slicing in slicings]
+
     def list_variants(self, stage: int, rank: int) -> list[Template]:
         """Return the distinct templates of `get_rank_variants`."""
         return list(dict.fromkeys(self.get_rank_variants(stage, rank).values()))

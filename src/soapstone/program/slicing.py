@@ -28,6 +28,7 @@ from soapstone.program.instructions import (
     Wait,
     WaitFlush,
     Yield,
+    build_copy,
     list_buffers,
 )
 from soapstone.spec.job import Job
@@ -113,7 +114,55 @@ def slice_gradient_phase(graph: Graph, template: Template, slices: Sequence[rang
             head.append(item)
             needed.update(list_buffers(item))
     parts = (head[::-1], body[::-1], tail[::-1])
+    moved = _select_moved_buffers(template, head, body)
     _slice_phase(graph, template, Phase.INPUT_GRADIENT, slices[::-1], *parts)
+    _move_buffers(template, moved, slices)
+
+
+def _select_moved_buffers(
+    template: Template, head: list[Instruction], body: list[Instruction]
+) -> list[Buffer]:
+    """Return operands of the weight gradients that `body` writes, and that fit into the frame.
+
+    They fit into the activations that only the input gradients need. The largest is first.
+    """
+    forward, gradient, weight = (_collect_scratch(template.phases[phase]) for phase in Phase)
+    free_bytes = sum(b.size_bytes for b in forward if b in gradient and b not in weight)
+    earlier = forward | _collect_scratch(head)
+    written = (b for b in _collect_scratch(body) if b in weight and b not in earlier)
+    moved = []
+    for buffer in sorted(written, key=lambda buffer: -buffer.size_bytes):
+        if buffer.size_bytes <= free_bytes:
+            free_bytes -= buffer.size_bytes
+            moved.append(buffer)
+    return moved
+
+
+def _collect_scratch(instructions: Iterable[Instruction]) -> dict[Buffer, None]:
+    """Return the buffers of `instructions` that are in no inbox or outbox, in order of use."""
+    buffers = chain.from_iterable(map(list_buffers, instructions))
+    return dict.fromkeys(buffer for buffer in buffers if buffer.pool == Pool.SCRATCH)
+
+
+def _move_buffers(template: Template, buffers: list[Buffer], slices: Sequence[range]) -> None:
+    """Copy `buffers` after the input gradient, so that the weight gradients need no other pool."""
+    copies = {buffer: replace(buffer) for buffer in buffers}
+    for buffer, copy in copies.items():
+        buffer.pool = Pool.GRADIENT_FRAME
+        for rows in slices:
+            region = buffer.region._replace(row_start=rows.start, row_stop=rows.stop)
+            instruction = build_copy(View(copy, region), View(buffer, region))
+            template.phases[Phase.INPUT_GRADIENT].append(instruction)
+
+    def move_views(views: Sequence[View]) -> tuple[View, ...]:
+        return tuple(View(copies.get(buffer, buffer), region) for buffer, region in views)
+
+    instructions = template.phases[Phase.WEIGHT_GRADIENT]
+    for index, item in enumerate(instructions):
+        if type(item) is Compute:
+            instructions[index] = replace(item, reads=move_views(item.reads))
+        elif type(item) is Combine:
+            instructions[index] = replace(item, sources=move_views(item.sources))
 
 
 def _slice_phase(

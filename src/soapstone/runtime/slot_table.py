@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from soapstone.graph.operator import Matrix
-from soapstone.program.instructions import Receive, Send, Template
+from soapstone.program.instructions import Pool, Receive, Send, Template
 from soapstone.program.lowering import Lowering
 from soapstone.program.policy.messages import (
     CloseStage,
@@ -124,8 +124,11 @@ class SlotTable:
                 for receive in slot.template.inbox[Phase.INPUT_GRADIENT]:
                     if receive.peer.stage == source_stage:
                         self._open_inbox(slot, receive, replica)
-            case RunPiece(stage, micro_batches, piece, lane):
+            case RunPiece(stage, micro_batches, piece, lane, frame):
                 slots = [self._slots[stage, micro_batch] for micro_batch in micro_batches]
+                if frame is not None:
+                    offset = self._layout.gradient_frames[stage][frame]
+                    slots[0].offsets[Pool.GRADIENT_FRAME] = offset
                 self._lanes[slots[0].nodes][lane].queue.append((slots, piece))
             case CloseStage(stage):
                 self._open_stages.remove(stage)

@@ -56,7 +56,7 @@ def split_gradient_pass(work: Pass, shard: Shard) -> list[Pass]:
     writes = (write._replace(tensor=discarded),)
     return [
         replace(work, accumulators=()),
-        replace(work, phase=Phase.WEIGHT_GRADIENT, writes=writes, allows_in_place=False),
+        replace(work, writes=writes, allows_in_place=False),
     ]
 
 

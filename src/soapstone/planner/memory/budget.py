@@ -34,9 +34,9 @@ _PROTECTED_FRACTIONS = (1 / 6, 0.0)
 """Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
 slots that is possible. With less than a sixth, nodes idle."""
 
-_FIRST_STAGE_FRACTION = 1 / 3
-"""The first stage's protected part in a sliced pipeline, whose slots there limit the micro-batches
-in flight. Later stages release their slots sooner, and own its chunks (journal/wait-causes.md)."""
+_FIRST_STAGE_FRACTIONS = (2 / 3, 1 / 3)
+"""The same for the first stage of a sliced pipeline, whose slots there limit the micro-batches in
+flight. Later stages release their slots sooner, and own its chunks (journal/wait-causes.md)."""
 
 
 class MemoryBudget:
@@ -82,9 +82,10 @@ class MemoryBudget:
         """Return the memory that one slot in each stage, `least_bytes`, leaves, and the owners."""
         attempts = [fraction * slots.extra_bytes for fraction in _PROTECTED_FRACTIONS]
         if has_sliced_gradients:
-            attempts.insert(
-                0, np.maximum(attempts[0], _FIRST_STAGE_FRACTION * slots.weighted_bytes)
-            )
+            attempts[:0] = [
+                np.maximum(attempts[0], fraction * slots.weighted_bytes)
+                for fraction in _FIRST_STAGE_FRACTIONS
+            ]
         for slot_bytes in attempts:
             spare_bytes = self._free_bytes - least_bytes
             protected = np.clip(spare_bytes, 0, slot_bytes).astype(int)

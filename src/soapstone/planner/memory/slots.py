@@ -7,6 +7,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.program.slots import MAX_GRADIENT_FRAME_COUNT
+
 RESERVED_FRACTION = 0.03
 """The part of a node's memory that further slots leave free, as do owners if they can."""
 
@@ -23,7 +25,8 @@ class SlotDemand(NamedTuple):
     """A stage, whose `replicas[replica, rank]` are nodes. A slot takes `slot_bytes[rank]`.
 
     Each replica gets `shares[replica]` micro-batches, of `task_seconds[replica]` each. Each spends
-    `path_seconds` in the stage's transfers and in its forward and input-gradient tasks.
+    `path_seconds` in the stage's transfers and in its forward and input-gradient tasks. The first
+    few slots of a replica also need a gradient frame of `frame_bytes`.
     """
 
     replicas: NDArray[np.int64]
@@ -31,6 +34,7 @@ class SlotDemand(NamedTuple):
     shares: NDArray[np.float64]
     task_seconds: NDArray[np.float64]
     path_seconds: float
+    frame_bytes: int = 0
 
 
 def balance_shares(demands: list[SlotDemand], node_count: int) -> list[SlotDemand]:
@@ -122,15 +126,25 @@ class SlotCounts:
             for away_seconds in [path_seconds - d.path_seconds]
         ]
         self._weights = list_slot_weights(len(demands))
-        self.extra_bytes = self._sum_bytes(np.ones(len(demands)))
+        self._frame_bytes = self._sum_by_node(
+            [
+                d.frame_bytes * extra.clip(0, MAX_GRADIENT_FRAME_COUNT - 1)[:, None]
+                for d, extra in zip(demands, self._extra_counts, strict=True)
+            ]
+        )
+        self.extra_bytes = self._sum_bytes(np.ones(len(demands))) + self._frame_bytes
         items = zip(demands, self._extra_counts, self._weights, strict=True)
-        self.weighted_bytes = self._sum_by_node(
+        self.weighted_bytes = self._frame_bytes + self._sum_by_node(
             [weight * np.median(extra) * demand.slot_bytes for demand, extra, weight in items]
         )
 
     def list_counts(self, spare_bytes: NDArray[np.number]) -> tuple[tuple[int, ...], ...]:
         """Return `counts[stage][replica]` whose slots beyond the first fit into `spare_bytes`."""
-        fractions = spare_bytes.clip(0) / self._sum_bytes(self._weights)
+        # Both of these fit: a gradient frame for each slot, and all gradient frames in advance.
+        fractions = np.maximum(
+            spare_bytes.clip(0) / self._sum_bytes(self._weights, has_frames=True),
+            (spare_bytes - self._frame_bytes) / self._sum_bytes(self._weights),
+        )
         fractions[spare_bytes >= self.extra_bytes] = np.inf
         counts = (
             1 + extra * (weight * fractions[demand.replicas].min(axis=1)).clip(0, 1)
@@ -140,9 +154,16 @@ class SlotCounts:
         )
         return tuple(tuple(row.astype(int).tolist()) for row in counts)
 
-    def _sum_bytes(self, weights: NDArray[np.float64]) -> NDArray[np.float64]:
+    def _sum_bytes(
+        self, weights: NDArray[np.float64], has_frames: bool = False
+    ) -> NDArray[np.float64]:
         items = zip(self._demands, self._extra_counts, weights, strict=True)
-        return 1 + self._sum_by_node([np.outer(w * extra, d.slot_bytes) for d, extra, w in items])
+        return 1 + self._sum_by_node(
+            [
+                np.outer(w * extra, d.slot_bytes + has_frames * d.frame_bytes)
+                for d, extra, w in items
+            ]
+        )
 
     def _sum_by_node(self, values: Sequence[NDArray[np.float64]]) -> NDArray[np.float64]:
         totals = np.zeros(self._node_count)

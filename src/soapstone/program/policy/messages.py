@@ -95,11 +95,15 @@ class OpenGradientInbox(_Message):
 
 
 class RunPiece(_Message):
-    """To all ranks: run `piece` of `micro_batches` in `lane`, after its earlier pieces."""
+    """To all ranks: run `piece` of `micro_batches` in `lane`, after its earlier pieces.
+
+    A slice of an input gradient has a `gradient_frame`.
+    """
 
     micro_batches: list[int]
     piece: int
     lane: int
+    gradient_frame: int | None = None
 
 
 class CloseStage(_Message):

@@ -7,7 +7,8 @@ No wait cycle can form, for any speeds and any order of delivery:
    of the same lane or slot, precede it. A node never blocks on one lane while another can run.
    So each ordered piece ends.
 2. A slot holds all that its micro-batch needs in one stage, and slots are taken in stage order.
-   The last stage therefore releases each slot. If all later stages do, so does the one before.
+   The holder of a gradient frame waits only for later stages. The last stage therefore releases
+   each slot. If all later stages do, so does the one before.
 3. A router waits only for a replica that is at its limit, which rises when it starts a micro-batch
    or releases a slot.
 """
@@ -177,7 +178,9 @@ class _Group:
         self._running[lane] = units = replica.start_piece(self.replicas.values())
         self._is_report_due |= not units[0].piece
         micro_batches = [unit.micro_batch for unit in units]
-        command = RunPiece(replica.stage, micro_batches, units[0].piece, lane)
+        command = RunPiece(
+            replica.stage, micro_batches, units[0].piece, lane, units[0].gradient_frame
+        )
         self._send_command(self._nodes, command)
 
     def _end_piece(self, replica: StageReplica, end: PieceEnd, now: float) -> None:

@@ -22,6 +22,7 @@ from soapstone.program.policy.shapes import (
     prefers_same_nodes,
     sum_phase_fraction,
 )
+from soapstone.program.slots import count_gradient_frames
 from soapstone.spec.plan import Phase, Schedule
 
 PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRADIENT: 2}
@@ -39,7 +40,16 @@ it until its micro-batch has to cross the whole pipeline alone (journal/routing.
 class Unit:
     """One micro-batch in one slot. `piece` is its running piece, or else its next one."""
 
-    __slots__ = ("held_count", "micro_batch", "missing_counts", "piece", "pieces", "route", "slot")
+    __slots__ = (
+        "gradient_frame",
+        "held_count",
+        "micro_batch",
+        "missing_counts",
+        "piece",
+        "pieces",
+        "route",
+        "slot",
+    )
 
     def __init__(
         self, opening: OpenSlot, pieces: Sequence[PieceShape], replica: int, width: int
@@ -51,6 +61,15 @@ class Unit:
         self.piece = 0
         self.missing_counts = [piece.input_rank_count for piece in pieces]
         self.held_count = width
+        self.gradient_frame: int | None = None
+
+    def is_last_piece(self) -> bool:
+        """Return whether `piece` is the last one of its task."""
+        pieces = self.pieces
+        return (
+            self.piece + 1 == len(pieces)
+            or pieces[self.piece + 1].phase != pieces[self.piece].phase
+        )
 
 
 class StageReplica:
@@ -89,6 +108,8 @@ class StageReplica:
         self._send_message = send_message
         self._send_command = send_command
         self._free_slots = list(reversed(range(schedule.slots[stage][index])))
+        self._free_frames = list(reversed(range(count_gradient_frames(len(self._free_slots)))))
+        self._frame_waiters: list[int] = []
         self._waiting: list[tuple[int, tuple[int, ...]]] = []
         self._units: dict[int, Unit] = {}
         # Heaps of (matrix order, micro-batch), in the order of priority.
@@ -174,10 +195,7 @@ class StageReplica:
         if not unit.piece:
             self.first_unit = self.first_unit or unit
             self._started_count += 1
-        is_last_piece = (
-            unit.piece + 1 == len(unit.pieces) or unit.pieces[unit.piece + 1].phase != phase
-        )
-        if is_last_piece and phase != Phase.WEIGHT_GRADIENT:
+        if unit.is_last_piece() and phase != Phase.WEIGHT_GRADIENT:
             # The last stage's input gradients only follow its own forward tasks.
             is_last_stage = self.stage == len(self._shapes) - 1
             self._is_forward_due = phase == Phase.INPUT_GRADIENT and not is_last_stage
@@ -207,6 +225,10 @@ class StageReplica:
         if phase != Phase.WEIGHT_GRADIENT and len(self._shapes) > 1:
             self.urgent_backlog -= fraction
         self._has_gradient |= phase == Phase.INPUT_GRADIENT
+        if unit.gradient_frame is not None and unit.is_last_piece():
+            self._free_frames.append(unit.gradient_frame)
+            unit.gradient_frame = None
+            self._assign_gradient_frame()
         unit.piece += 1
         if unit.piece < len(unit.pieces):
             self._queue_if_ready(unit)
@@ -262,11 +284,26 @@ class StageReplica:
         self._queue_if_ready(unit)
 
     def _queue_if_ready(self, unit: Unit) -> None:
-        if not unit.missing_counts[unit.piece] and self._may_run(unit):
-            phase = unit.pieces[unit.piece].phase
-            heapq.heappush(self._ready[phase], self._get_key(unit))
-            if phase == Phase.INPUT_GRADIENT and unit.pieces[unit.piece - 1].phase != phase:
-                self._add_urgent_task(unit.pieces, phase)
+        if unit.missing_counts[unit.piece] or not self._may_run(unit):
+            return
+        phase = unit.pieces[unit.piece].phase
+        if phase == Phase.INPUT_GRADIENT and unit.pieces[unit.piece - 1].phase != phase:
+            self._add_urgent_task(unit.pieces, phase)
+            if not unit.is_last_piece():
+                heapq.heappush(self._frame_waiters, unit.micro_batch)
+                self._assign_gradient_frame()
+                return
+        heapq.heappush(self._ready[phase], self._get_key(unit))
+
+    def _assign_gradient_frame(self) -> None:
+        """Queue the first slice of a waiting input gradient, if a gradient frame is free.
+
+        Only single nodes run slices, so `suspend` removes none of them.
+        """
+        if self._frame_waiters and self._free_frames:
+            unit = self._units[heapq.heappop(self._frame_waiters)]
+            unit.gradient_frame = self._free_frames.pop()
+            heapq.heappush(self._ready[Phase.INPUT_GRADIENT], self._get_key(unit))
 
     def _may_run(self, unit: Unit) -> bool:
         """Return whether the next piece of `unit` may be ordered.
