@@ -71,6 +71,7 @@ def write_summary(summary: Summary, observer: measure_job.Observer, directory: P
     """Add the observations so far to `summary`, and write them to `directory`."""
     summary.rows = observer.client.get_history(observer.job_id)
     summary.plans = observer.plans
+    summary.predicted_seconds = {p.step: p.predicted_seconds for p in observer.profiles.values()}
     if not summary.rows:  # Nodes measure their links after they have joined.
         summary.cluster = observer.client.get_cluster()
     lines = (json.dumps({"step": row.metrics.step, "digest": row.digest}) for row in summary.rows)

@@ -88,11 +88,14 @@ class Report:
             seconds = self._find_step_phase("barrier", row).get_time(0.5) - self._get_start_time(
                 row
             )
+            predicted_seconds = self._summary.predicted_seconds.get(
+                row.metrics.step, predicted.step_seconds
+            )
             peak_bytes = self._summary.peak_memory_bytes[row.generation]
             rows.append(
                 [
                     *(row.metrics.step, row.generation, row.node_count, seconds),
-                    f"{predicted.step_seconds:.1f} ({predicted.step_seconds / seconds - 1:+.0%})",
+                    f"{predicted_seconds:.1f} ({predicted_seconds / seconds - 1:+.0%})",
                     row.committed_at - previous_time,
                     f"{peak_bytes / 1e6:,.0f}, {predicted.peak_memory_bytes / 1e6:,.0f}",
                     row.digest,

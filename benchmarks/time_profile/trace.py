@@ -28,7 +28,10 @@ class Event(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Summary(msgspec.Struct, kw_only=True):
-    """What the coordinator observed. `plans` and `peak_memory_bytes` are by generation."""
+    """What the coordinator observed. `plans` and `peak_memory_bytes` are by generation.
+
+    `predicted_seconds` is by step: the prediction that the job's status reported with that step.
+    """
 
     precision: Precision
     submitted_at: float
@@ -37,6 +40,7 @@ class Summary(msgspec.Struct, kw_only=True):
     rows: list[HistoryRow] = []
     plans: dict[int, Plan] = {}
     peak_memory_bytes: dict[int, int] = {}
+    predicted_seconds: dict[int, float] = {}
     status_seconds: list[float] = []
 
 
