@@ -1,7 +1,7 @@
 """No choice of the task policy, and no order of delivery, changes a bit."""
 
 import time
-from itertools import pairwise
+from itertools import pairwise, product
 from random import Random
 
 import pytest
@@ -139,6 +139,52 @@ def test_sliced_micro_batches_equal_the_reference(tmp_path, monkeypatch, phase, 
         )
     assert results == run_reference(job)
     assert min(fractions) < 1
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_slices_before_a_wide_last_stage_equal_the_reference(tmp_path, monkeypatch, seed):
+    random = Random(seed)
+    has_tiles = seed % 4 == 3
+    monkeypatch.setattr(slicing, "MIN_SLICE_ROWS", random.choice([5, 11, 16]))
+    monkeypatch.setattr(slicing, "_MIN_EXPERT_ROW_FRACTION", 1e-3)
+    monkeypatch.setattr(cross_entropy, "_MIN_TILE_TOKENS", 16 if has_tiles else 1024)
+    job = build_tiny_job(
+        tmp_path,
+        random.choice(["gpt2", "llama", *SPARSE_FAMILIES]),
+        packing="concatenate" if has_tiles else random.choice(["concatenate", "document"]),
+        precision=("fp32", "bf16", "int8")[seed % 3],
+        last_step=2,
+        validation_token_count=100,
+    )
+    operator_count = len(build_graph(job).operators)
+    head_start = operator_count - random.randint(1 + has_tiles, 4)
+    cut = random.randrange(1, head_start)
+    head_splits = (Split(),) * (operator_count - head_start - 1) + (Split(1, (2,), (0, 1)),)
+    stages = (
+        Stage((Split(),) * cut, ((0,),), defer_weight_gradients=True),
+        Stage((Split(),) * (head_start - cut), ((1,), (2,)), defer_weight_gradients=True),
+        Stage(head_splits, ((3, 4), (5, 2)), defer_weight_gradients=True),
+    )
+    strategy = Strategy(stages, job.max_sample_tokens * (1 + has_tiles))
+    plan = draw_schedule(build_plan(job, build_cluster(6), strategy), random)
+    schedule = replace(plan.schedule, sliced_count=2, backward_sliced_count=2)
+    piece_counts = {}
+
+    def record_piece_counts(index, engine, step):
+        tasks = [timing.task for timing in engine._executor.timings]
+        for task in (task for task in tasks if task.phase != Phase.WEIGHT_GRADIENT):
+            piece_counts[index, task] = tasks.count(task)
+
+    with use_one_cpu():
+        results = run_engines(
+            job,
+            replace(plan, schedule=schedule),
+            before_step=record_piece_counts,
+            delivery_seed=seed,
+        )
+    assert results == run_reference(job)
+    sliced = {(task.stage, task.phase) for (_, task), count in piece_counts.items() if count > 1}
+    assert sliced == set(product((0, 1), (Phase.FORWARD, Phase.INPUT_GRADIENT)))
 
 
 def build_two_stages(job):

@@ -29,12 +29,7 @@ from soapstone.program.instructions import (
 from soapstone.program.layout import lay_out_template
 from soapstone.program.preemption import select_yields
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
-from soapstone.program.slicing import (
-    find_sliceable_phases,
-    list_slices,
-    slice_forward_phase,
-    slice_gradient_phase,
-)
+from soapstone.program.slicing import find_sliceable_phases, list_slices, slice_template
 from soapstone.program.sparse_tables import find_sparse_tables
 from soapstone.spec.job import Job
 from soapstone.spec.mode import Mode
@@ -49,13 +44,13 @@ _Round = list[tuple[PlacedShard, Pass]]
 class Lowering:
     """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule.
 
-    `sliced_templates[slicing][stage]` replaces them for micro-batches with that `slicing`.
+    `sliced_templates[slicing]` replaces them for micro-batches with that `slicing`.
     """
 
     strategy: Strategy
     mode: Mode
     templates: list[list[Template]]
-    sliced_templates: dict[Slicing, list[Template]]
+    sliced_templates: dict[Slicing, list[list[Template]]]
 
     @cached_property
     def roles(self) -> dict[int, dict[int, tuple[int, int]]]:
@@ -73,7 +68,7 @@ class Lowering:
 
     def get_rank_variants(self, stage: int, rank: int) -> dict[Slicing, Template]:
         """Return the templates between which a rank chooses for each micro-batch."""
-        sliced = {key: templates[stage] for key, templates in self.sliced_templates.items()}
+        sliced = {key: value[stage][rank] for key, value in self.sliced_templates.items()}
         return {Slicing.NONE: self.templates[stage][rank]} | sliced
 
     def select_variants(self, stage: int, rank: int, slicings: Iterable[Slicing]) -> list[Template]:
@@ -107,7 +102,7 @@ def lower_strategy(
     possible = find_sliceable_phases(job, graph, strategy) if mode is Mode.TRAINING else 0
     effective = {slicing: slicing & possible for slicing in slicings if slicing & possible}
     variants = {
-        slicing: [template for (template,) in _build_templates(job, graph, strategy, mode, slicing)]
+        slicing: _build_templates(job, graph, strategy, mode, slicing)
         for slicing in set(effective.values())
     }
     sliced = {slicing: variants[key] for slicing, key in effective.items()}
@@ -134,10 +129,7 @@ def _build_templates(
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
         select_yields(stage_templates)
         for template in stage_templates:
-            if Slicing.FORWARD in slicing:
-                slice_forward_phase(graph, template, slices)
-            if Slicing.INPUT_GRADIENT in slicing:
-                slice_gradient_phase(graph, template, slices)
+            slice_template(graph, template, slicing, slices, stage.width > 1)
             lay_out_template(template)
             template.sparse_tables = find_sparse_tables(template, batch_tokens)
     return templates

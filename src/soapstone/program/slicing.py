@@ -47,9 +47,9 @@ _Transfer = TypeVar("_Transfer", Send, Receive)
 def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
     """Return the rows of each slice, or no slice if `strategy` is not a pipeline of width 1.
 
-    Slices have exact rows. With samples of varying length, other cuts of the rows move to the next
-    token block, and the two kinds cannot be mixed. A stage that has only the loss receives its
-    input in tiles, which are not slices.
+    Its last stage may be wide. Slices have exact rows. With samples of varying length, other cuts
+    of the rows move to the next token block, and the two kinds cannot be mixed. A stage that has
+    only the loss receives its input in tiles, which are not slices.
     """
     tokens = strategy.micro_batch_tokens
     stages = strategy.stages
@@ -59,8 +59,9 @@ def list_slices(job: Job, graph: Graph, strategy: Strategy) -> list[range]:
     count = min(count, int(tokens / graph.sparsity / _MIN_EXPERT_ROW_FRACTION) // MIN_SLICE_ROWS)
     has_tiles = any(tokens > (operator.tile_tokens or tokens) for operator in graph.operators)
     if (
-        min(count, len(stages)) < 2
-        or any(stage.width > 1 or not stage.resident_weights for stage in stages)
+        min(count, sum(stage.width == 1 for stage in stages)) < 2
+        or any(stage.width > 1 for stage in stages[:-1])
+        or not all(stage.resident_weights for stage in stages)
         or any(split.token_degree > 1 for stage in stages for split in stage.splits)
         or not all(operator.allows_row_slices for operator in graph.operators if operator.output)
         or (has_tiles and (job.data.packing != "concatenate" or len(stages[-1].splits) == 1))
@@ -77,7 +78,21 @@ def find_sliceable_phases(job: Job, graph: Graph, strategy: Strategy) -> Slicing
     return Slicing(Slicing.FORWARD | Slicing.INPUT_GRADIENT * is_deferred)
 
 
-def slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
+def slice_template(
+    graph: Graph, template: Template, slicing: Slicing, slices: Sequence[range], is_wide: bool
+) -> None:
+    """Rewrite the phases of `template` that `slicing` selects, if its stage `is_wide` or not."""
+    if is_wide and Slicing.FORWARD in slicing:
+        _slice_transfers(graph, template, Phase.FORWARD, slices)
+    elif Slicing.FORWARD in slicing:
+        _slice_forward_phase(graph, template, slices)
+    if is_wide and Slicing.INPUT_GRADIENT in slicing:
+        _slice_transfers(graph, template, Phase.INPUT_GRADIENT, slices[::-1])
+    elif Slicing.INPUT_GRADIENT in slicing:
+        _slice_gradient_phase(graph, template, slices)
+
+
+def _slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
     """Run the forward instructions of `template` for each of `slices` in turn.
 
     Those of the loss, which sums over tokens, follow the last slice.
@@ -88,7 +103,7 @@ def slice_forward_phase(graph: Graph, template: Template, slices: Sequence[range
     _slice_phase(graph, template, Phase.FORWARD, slices, [], forward[:stop], tail)
 
 
-def slice_gradient_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
+def _slice_gradient_phase(graph: Graph, template: Template, slices: Sequence[range]) -> None:
     """Run the input gradients of `template` for each of `slices`, from the last to the first.
 
     Attention reads the keys of earlier rows, so their recomputation precedes all slices, as do the
@@ -165,6 +180,24 @@ def _move_buffers(template: Template, buffers: list[Buffer], slices: Sequence[ra
             instructions[index] = replace(item, sources=move_views(item.sources))
 
 
+def _slice_transfers(
+    graph: Graph, template: Template, phase: Phase, slices: Sequence[range]
+) -> None:
+    """Slice only the transfers between `phase` of a wide stage's `template` and other stages.
+
+    Its ranks share each pass, so one whole task delays a micro-batch about as long as a slice.
+    """
+    external: list[Send | Receive] = [*template.inbox[phase], *template.outbox[phase]]
+    channels = {transfer.channel for transfer in external}
+    slicers = [_Slicer(graph, index, rows, set()) for index, rows in enumerate(slices)]
+    sliced: list[Instruction] = []
+    for item in template.phases[phase]:
+        transfer = item.transfer if type(item) is Wait else item
+        is_external = isinstance(transfer, Send | Receive) and transfer.channel in channels
+        sliced += [slicer.slice_instruction(item) for slicer in slicers] if is_external else [item]
+    _replace_phase(template, phase, sliced, slicers)
+
+
 def _slice_phase(
     graph: Graph,
     template: Template,
@@ -189,12 +222,20 @@ def _slice_phase(
     for item in tail:
         is_transfer = type(item) in (Send, Wait)
         sliced += [slicer.slice_instruction(item) for slicer in slicers] if is_transfer else [item]
+    _replace_phase(template, phase, sliced, slicers)
+
+
+def _replace_phase(
+    template: Template, phase: Phase, sliced: list[Instruction], slicers: Sequence["_Slicer"]
+) -> None:
+    """Give `phase` the instructions `sliced`, with the inbox and the outbox of `slicers`."""
+    peers = {send.peer for send in template.outbox[phase]}
     template.phases[phase] = sliced
     template.inbox[phase] = [
         slicer.slice_transfer(item) for slicer in slicers for item in template.inbox[phase]
     ]
-    template.outbox[phase] = [item for item in sliced if type(item) is Send]
-    template.exact_rows = tuple(sorted(rows.start for rows in slices))
+    template.outbox[phase] = [item for item in sliced if type(item) is Send and item.peer in peers]
+    template.exact_rows = tuple(sorted(slicer.rows.start for slicer in slicers))
 
 
 def _is_sliceable(graph: Graph, instruction: Instruction) -> bool:
@@ -226,17 +267,17 @@ class _Slicer:
     def __init__(self, graph: Graph, index: int, rows: range, shared: set[Buffer]) -> None:
         self._graph = graph
         self._index = index
-        self._rows = rows
+        self.rows = rows
         self._shared = shared
         self._buffers: dict[Buffer, Buffer] = {}
 
     def slice_instruction(self, instruction: Instruction) -> Instruction:
         match instruction:
             case Compute():
-                work = _get_pass(self._graph, instruction, self._rows)
+                work = _get_pass(self._graph, instruction, self.rows)
                 reads = self._slice_views(instruction.reads, work.reads)
                 writes = self._slice_views(instruction.writes, work.writes)
-                shard = instruction.shard._replace(tokens=self._rows)
+                shard = instruction.shard._replace(tokens=self.rows)
                 return replace(instruction, work=work, shard=shard, reads=reads, writes=writes)
             case Combine(output, sources):
                 sources = tuple(map(self._slice_view, sources))
@@ -264,4 +305,4 @@ class _Slicer:
         return View(buffer, region or self._slice_region(view.region))
 
     def _slice_region(self, region: Region) -> Region:
-        return region._replace(row_start=self._rows.start, row_stop=self._rows.stop)
+        return region._replace(row_start=self.rows.start, row_stop=self.rows.stop)

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -161,7 +162,7 @@ def _estimate_commit_bytes(problem: Problem) -> int:
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
     """Return the size of the Python objects in which each worker holds the whole program."""
     templates = [t for lowering in lowerings for stage in lowering.templates for t in stage]
-    templates += {t for stages in lowerings[0].sliced_templates.values() for t in stages}
+    templates += {t for stages in lowerings[0].sliced_templates.values() for t in chain(*stages)}
     phases = (instructions for template in templates for instructions in template.phases.values())
     counts = Counter(type(instruction) for instructions in phases for instruction in instructions)
     return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES

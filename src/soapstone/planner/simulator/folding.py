@@ -71,7 +71,7 @@ class Folding:
         groups = [stage.replicas for stage in stages]
         task_count = count * sum(2 + stage.defer_weight_gradients for stage in stages)
         variants = assembly.lowering.sliced_templates.values()
-        slice_count = max((len(templates[0].exact_rows) for templates in variants), default=1)
+        slice_count = max((len(templates[0][0].exact_rows) for templates in variants), default=1)
         sliced_count = schedule.sliced_count + schedule.backward_sliced_count
         task_count += sliced_count * (slice_count - 1) * len(stages)
         factor = get_fold_factor(hardware, set(groups), task_count, count, slice_count > 1)

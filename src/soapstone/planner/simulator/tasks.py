@@ -293,21 +293,26 @@ class TaskSimulation:
         source = sender.replica
         target = receiver.replica
         hardware = self._hardware
+        pieces = [n for n, other in enumerate(receiver.parts) if other.phase == part.phase]
+        if len(pieces) == part.piece_count:
+            pieces = [pieces[part.piece]]
+        elif part.piece + 1 < part.piece_count:  # A wide stage needs all slices at once.
+            pieces = []
         if (key := (source, part.phase, target)) not in self._transfer_loads:
             traffic = self._profiles[source.stage][part.phase].outbound[target.stage]
             usage = self._get_usage(traffic, source.nodes, target.nodes)
             round_trip = hardware.get_round_trip_seconds((source.nodes[0], target.nodes[0]))
             self._transfer_loads[key] = Load(usage), round_trip / 2
         load, latency = self._transfer_loads[key]
-        piece = next(n for n, other in enumerate(receiver.parts) if other[:2] == part[:2])
-        on_end = partial(self._end_transfer, sender, receiver, piece)
+        on_end = partial(self._end_transfer, sender, receiver, pieces)
         self._graph.add_activity(load, (), latency, 1 / part.piece_count, on_end)
 
-    def _end_transfer(self, sender: _Unit, receiver: _Unit, piece: int) -> None:
-        receiver.missing_counts[piece] -= 1
-        if not receiver.missing_counts[piece]:
-            arrival = InputArrival(receiver.replica.stage, receiver.micro_batch, piece)
-            self._queue.append((receiver.replica.nodes[0], arrival))
+    def _end_transfer(self, sender: _Unit, receiver: _Unit, pieces: list[int]) -> None:
+        for piece in pieces:
+            receiver.missing_counts[piece] -= 1
+            if not receiver.missing_counts[piece]:
+                arrival = InputArrival(receiver.replica.stage, receiver.micro_batch, piece)
+                self._queue.append((receiver.replica.nodes[0], arrival))
         self._release_hold(sender)
         self._deliver_messages()
 

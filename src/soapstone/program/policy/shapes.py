@@ -63,7 +63,7 @@ def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
         templates = lowering.templates[index]
         whole = _list_piece_shapes([template.pieces for template in templates])
         sliced = {
-            slicing: _list_piece_shapes([variants[index].pieces])
+            slicing: _list_piece_shapes([template.pieces for template in variants[index]])
             for slicing, variants in lowering.sliced_templates.items()
         }
         sends = (send for item in templates for send in item.outbox[Phase.INPUT_GRADIENT])
