@@ -226,6 +226,28 @@ def test_a_plan_that_may_improve_gets_one_background_search(monkeypatch, may_imp
     assert sum(request.is_background for request in requests) == may_improve
 
 
+@pytest.mark.parametrize(
+    ("is_preliminary", "gain", "is_replaced"),
+    [(True, 0.03, True), (True, 0.01, False), (False, 0.03, False)],
+)
+def test_a_small_gain_replaces_only_a_preliminary_plan(
+    monkeypatch, is_preliminary, gain, is_replaced
+):
+    plan_job = training.plan_job
+
+    def improve_plan(request, generator):
+        outline = plan_job(request, generator)
+        if request.is_background:
+            return replace(outline, step_seconds=(1 - gain) * outline.step_seconds)
+        return replace(outline, may_improve=True, is_preliminary=is_preliminary)
+
+    monkeypatch.setattr(training, "plan_job", improve_plan)
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=10_000)
+    wait_for_steps(world, job_id, 20, 200)
+    assert world.coordinator.jobs[job_id].plans.current.outline.may_improve != is_replaced
+
+
 def test_a_job_without_its_data_keeps_that_reason_while_it_waits_for_nodes():
     world = World(seed=1, node_count=4)
     other_id = submit_job(world, "a", "other", 10_000, resources=Resources(max_nodes=1))

@@ -37,6 +37,8 @@ MIN_ADDED_NODE_EFFICIENCY = 0.25
 # A search that weighed this many losses a step is repeated once their rate has fallen this much.
 MIN_WEIGHED_LOSS_COUNT = 0.1
 LOSS_RATE_DECLINE = 4
+# The whole search replaces a preliminary plan for this gain, which exceeds a simulation's noise.
+MIN_PRELIMINARY_GAIN = 0.02
 
 
 class TracedStep(msgspec.Struct, frozen=True):
@@ -399,6 +401,8 @@ class PlanSelector:
         added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
         if candidate.is_repair:
             return MIN_ADDED_NODE_EFFICIENCY * added_fraction or MIN_RELATIVE_GAIN
+        if current.outline.is_preliminary:
+            return MIN_PRELIMINARY_GAIN
         predicted = outline.running_step_seconds or current.outline.step_seconds
         jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
         measured_seconds = median_low(self._step_seconds or [predicted])
