@@ -32,7 +32,7 @@ def test_a_chunk_leaves_each_domain_once_and_relays_know_their_children(name, le
         child_counts = Counter(hop.target for hop in hops.values())
         for node, hop in hops.items():
             assert hop.child_count == child_counts[node]
-            assert routes.get_weight_source(shard, chunk, owner, node) == hop.target
+            assert routes.get_weight_hop(shard, chunk, owner, node) == hop
         for domains in levels:
             exits = [domains[n] for n, hop in hops.items() if domains[n] != domains[hop.target]]
             assert sorted(exits) == sorted({domains[node] for node in members} - {domains[owner]})

@@ -91,7 +91,7 @@ def test_flip_in_looked_up_rows_before_their_frame_is_hashed_is_detected(tmp_pat
 
 @pytest.mark.parametrize("precision", ["fp32", "int8"])
 def test_flip_in_packed_weights_is_detected(tmp_path, precision):
-    """Bit 0 of a block's second byte is in its first weight, whatever its width."""
+    """Bit 0 of a segment's second byte is in the quotient of its first weight."""
 
     def flip_first_weight(arrays, **_):
         arrays[0][1] ^= 1
@@ -287,7 +287,7 @@ def test_overflow_from_changed_weights_does_not_count(tmp_path):
 def test_no_flip_changes_a_result_of_a_random_strategy(tmp_path, seed):
     generator = random.Random(seed)
     kind = generator.choice(["resident_weights", "resident_accumulator", "message_buffer"])
-    kind = ["row_accumulator", "symbols"][seed - 8] if seed >= 8 else kind
+    kind = ["row_accumulator", "previous_weights"][seed - 8] if seed >= 8 else kind
     flip_once(generator.choice(STEP_FAILPOINTS), kind, seed=seed, step=2)
     job, plan = draw_case(tmp_path, seed)
     try:

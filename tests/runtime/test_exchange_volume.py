@@ -3,12 +3,15 @@
 from collections import Counter
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleSchedule
+from soapstone.kernels.deltas import pack_deltas
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
+from soapstone.runtime import weight_server
 from soapstone.spec.job import Optimizer
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Strategy
@@ -83,9 +86,46 @@ def test_weights_move_as_differences_and_int8_sends_under_60_percent_of_bfloat16
     plan = replace(plan, owners=owners, strategy=replace(plan.strategy, pack_gradients=True))
     monkeypatch.setattr(Strategy, "has_weight_deltas", True)
     sent = {}
-    for precision, max_bits in [("fp32", 22), ("bf16", 6), ("int8", 6)]:
+    for precision, max_bits in [("fp32", 21), ("bf16", 5), ("int8", 5)]:
         job = build_job(tmp_path, precision)
         sent[precision] = count_sent_bytes(job, plan)
         assert 8 * sent[precision]["WeightData"] / count_whole_elements(job) < max_bits
     assert sent["int8"]["GradientData"] < 0.4 * sent["bf16"]["GradientData"]
     assert sent["int8"].total() < 0.6 * sent["bf16"].total()
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_relays_pass_on_differences_that_their_owner_packed_once(tmp_path, monkeypatch, precision):
+    """Chunks cross two relays, and each node has only three buffers for its requests."""
+    packed_sizes = []
+
+    def record_packing(packed, previous, *arguments):
+        packed_sizes.append(previous.size)
+        return pack_deltas(packed, previous, *arguments)
+
+    monkeypatch.setattr(weight_server, "pack_deltas", record_packing)
+    monkeypatch.setattr("soapstone.program.arena_layout._MAX_DELTA_BUFFER_COUNT", 3)
+    job = build_job(tmp_path, precision)
+    plan = plan_job(job, build_cluster(8), "data")
+    direct = replace(plan.strategy, gradient_exchange="direct", pack_gradients=True)
+    direct_bytes = count_sent_bytes(job, replace(plan, strategy=direct))["WeightData"]
+    matrices = [p for p in build_graph(job).parameters[1:] if p.columns]
+    assert sum(packed_sizes) == sum(parameter.region.element_count for parameter in matrices)
+    domains = {"hosts": (0, 0, 1, 1, 2, 2, 3, 3), "racks": (0,) * 4 + (1,) * 4}
+    relayed = replace(direct, gradient_exchange="rack", **domains)
+    assert count_sent_bytes(job, replace(plan, strategy=relayed))["WeightData"] == direct_bytes
+
+
+@pytest.mark.parametrize("retains_gradients", [False, True])
+def test_experts_with_few_tokens_send_factors(tmp_path, monkeypatch, retains_gradients):
+    """An expert gets about 32 of a step's tokens."""
+    config = CONFIG | {"hidden_size": 256, "num_experts": 16, "num_experts_per_tok": 2}
+    job = build_tiny_job(
+        tmp_path, "olmoe", config=config, feature_block=256, token_block=32, last_step=1
+    )
+    plan = plan_job(job, build_cluster(3), "data")
+    options = {"pack_gradients": True, "retains_gradients": retains_gradients}
+    plan = replace(plan, strategy=replace(plan.strategy, gradient_exchange="ring", **options))
+    factored_bytes = count_sent_bytes(job, plan)["GradientData"]
+    monkeypatch.setattr("soapstone.kernels.low_rank.find_factors", lambda matrix: None)
+    assert factored_bytes < 0.7 * count_sent_bytes(job, plan)["GradientData"]

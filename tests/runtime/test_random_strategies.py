@@ -56,7 +56,7 @@ def list_traffic_features(job, plan):
                 chunk = graph.chunks_by_parameter[shard.parameter][0].number
                 arguments = shard, chunk, owners[chunk], node
                 if routes.has_whole_shard(shard, node, False):
-                    is_relayed = routes.get_weight_source(*arguments) != owners[chunk]
+                    is_relayed = routes.get_weight_hop(*arguments).target != owners[chunk]
                     yield name, "weights", is_relayed
                     yield (
                         "rounded relay",

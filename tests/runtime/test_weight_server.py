@@ -40,7 +40,7 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     state = SimpleNamespace(weights={0: weights}, multipliers={})
     work = []
     exchange = WeightServer(
-        peers, monitor, ownership, state, {}, [], window, SimpleNamespace(submit=work.append)
+        peers, monitor, ownership, state, {}, None, [], window, SimpleNamespace(submit=work.append)
     )
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]

@@ -10,6 +10,7 @@ from soapstone.graph.dimension import Subtree, TreePath
 from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Operator, Pass, Shard
 from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.kernels.constants import get_max_gradient_bytes
 
 
 class Chunk(NamedTuple):
@@ -98,9 +99,17 @@ class Graph:
         return tuple(chunks)
 
     @cached_property
-    def chunk_shapes(self) -> set[tuple[int, int]]:
-        """The distinct (row count, column count) pairs of the chunks."""
-        return {(chunk.region.row_count, chunk.region.column_count) for chunk in self.chunks}
+    def max_chunk_elements(self) -> int:
+        """The size of the largest chunk."""
+        return max(chunk.region.element_count for chunk in self.chunks)
+
+    @cached_property
+    def max_gradient_bytes(self) -> int:
+        """The size of a buffer for the gradient message of any chunk."""
+        return max(
+            get_max_gradient_bytes(region.element_count, item.accumulator_encoding.get_row_bytes(1))
+            for _, item, region in self.chunks
+        )
 
     @cached_property
     def chunks_by_parameter(self) -> dict[Parameter, list[Chunk]]:

@@ -30,6 +30,9 @@ MAX_EXPERT_COUNT = 4096
 PACKED_BLOCK_SIZE = 64
 """Consecutive integers that `integers.pack_integers` stores with one bit width."""
 
+MIN_FACTORED_ELEMENTS = 1 << 15
+"""The smallest part of an expert's gradient whose `low_rank` factors repay their calls."""
+
 
 def count_blocks(element_count: int) -> int:
     """Return the number of blocks of `PACKED_BLOCK_SIZE` that cover `element_count` elements."""
@@ -41,9 +44,10 @@ def get_max_packed_bytes(row_count: int, column_count: int, item_bytes: int = 8)
     return count_blocks(row_count * column_count) * (1 + item_bytes * PACKED_BLOCK_SIZE)
 
 
-def get_max_delta_bytes(row_count: int, column_count: int, item_bytes: int) -> int:
-    """Return the buffer size that `deltas.pack_deltas` needs for weights of `item_bytes` each."""
-    return row_count * (item_bytes * column_count - (-column_count // PACKED_BLOCK_SIZE))
+def get_max_gradient_bytes(element_count: int, item_bytes: int) -> int:
+    """Return the buffer size for a gradient message, with a header and padding for each expert."""
+    extra_count = 2 * PACKED_BLOCK_SIZE * (element_count // MIN_FACTORED_ELEMENTS)
+    return get_max_packed_bytes(1, element_count + extra_count, item_bytes)
 
 
 def get_packed_left_bytes(shape: tuple[int, int], token_count: int) -> int:

@@ -116,7 +116,7 @@ class Problem:
     @cached_property
     def buffer_bytes(self) -> int:
         """About the memory of each arena's message buffers and of its checks."""
-        message_bytes = 8 * (SEND_BUFFER_COUNT + RECEIVE_BUFFER_COUNT) * max(self.chunk_sizes)
+        message_bytes = (SEND_BUFFER_COUNT + RECEIVE_BUFFER_COUNT) * self.graph.max_gradient_bytes
         return message_bytes + get_recomputation_bytes(self.graph)
 
     @cached_property

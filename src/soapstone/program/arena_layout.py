@@ -6,11 +6,10 @@ from itertools import chain
 from operator import attrgetter
 from typing import NamedTuple
 
-from soapstone.graph.encoding import FLOAT32, Encoding
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter
-from soapstone.kernels.constants import get_max_delta_bytes, get_max_packed_bytes
 from soapstone.program.instructions import Template
 from soapstone.program.layout import align_size
 from soapstone.program.sparse_tables import measure_table_bytes, select_sparse_shards
@@ -27,8 +26,11 @@ _MIN_DELTA_BUFFER_COUNT = 3
 _MAX_DELTA_BUFFER_COUNT = 32
 """A node requests as many chunks of packed weights at a time as fit those bytes, in this range."""
 
-_TEMPORARY_ROW_COPIES = 4
-"""The packer and the unpacker each allocate up to two chunks of an embedding's gradient rows."""
+_MAX_DELTA_CACHE_BYTES = 16 << 20
+"""A miss costs an owner another packing, and makes a relay send whole weights."""
+
+_TEMPORARY_ELEMENT_BYTES = 32
+"""The packer and the unpacker each allocate up to two chunks of embedding rows or of factors."""
 
 _MIN_RECOMPUTATION_BYTES = 256 << 10
 _MAX_RECOMPUTATION_BYTES = 8 << 20
@@ -124,7 +126,8 @@ class ArenaLayout(_Layout):
     `retains_gradients`, no sum lies inside them.
     `resident_weights` are in order of use, and `weights` has those that `state` lacks.
     `multipliers` has two copies of the row multipliers of each quantized parameter in `templates`.
-    With `has_deltas`, each owned chunk of a matrix has `symbols` (`kernels/deltas.py`).
+    With `has_deltas`, each owned chunk of a matrix has `previous_weights`, and the node has a
+    `delta_cache` of `delta_cache_bytes`.
 
     `sparse_weights` and `sparse_accumulators` have the row limits of the resident shards that are
     outside the arena (`sparse_tables.py`). They take at most `sparse_bytes`.
@@ -183,7 +186,7 @@ class ArenaLayout(_Layout):
             encoding = chunk.parameter.accumulator_encoding
             offset = self._reserve_chunk(chunk, shard, self.accumulators, encoding)
             self.sums[chunk.number] = SumOffset(offset, shard)
-        self.message_bytes = max(get_max_packed_bytes(*shape) for shape in graph.chunk_shapes)
+        self.message_bytes = graph.max_gradient_bytes
         self.send_buffers = [self._reserve(self.message_bytes) for _ in range(SEND_BUFFER_COUNT)]
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)
@@ -197,14 +200,18 @@ class ArenaLayout(_Layout):
     ) -> None:
         item_sizes = {graph.get_sent_encoding(p).get_row_bytes(1) for p in graph.parameters}
         item_bytes = max(item_sizes) if has_deltas else min(item_sizes)
-        self.weight_bytes = max(get_max_delta_bytes(*s, item_bytes) for s in graph.chunk_shapes)
+        self.weight_bytes = item_bytes * graph.max_chunk_elements
         staging_count = STAGING_BUFFER_COUNT if has_deltas or len(item_sizes) > 1 else 0
         self.staging_buffers = [self._reserve(self.weight_bytes) for _ in range(staging_count)]
         count = _DELTA_BUFFER_BYTES // self.weight_bytes
         count = min(max(count, _MIN_DELTA_BUFFER_COUNT), _MAX_DELTA_BUFFER_COUNT) * has_deltas
         self.delta_buffers = [self._reserve(self.weight_bytes) for _ in range(count)]
-        self.symbols = {
-            number: self._reserve(region.element_count)
+        regions = [shard.region for shard in self.resident_weights] + [c.region for c in owned]
+        element_count = sum(region.element_count for region in regions) * has_deltas
+        self.delta_cache_bytes = min(element_count * (item_bytes - 1), _MAX_DELTA_CACHE_BYTES)
+        self.delta_cache = self._reserve(self.delta_cache_bytes)
+        self.previous_weights = {
+            number: self._reserve(region.get_size_bytes(BFLOAT16))
             for number, parameter, region in owned
             if has_deltas and parameter.columns
         }
@@ -221,7 +228,7 @@ def measure_worker_bytes(
     """Return the size of a new worker's state, arena, sparse tables and copies of their rows."""
     state = StateLayout(owned, templates)
     arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas, retains_gradients)
-    outside_bytes = arena.sparse_bytes + _TEMPORARY_ROW_COPIES * arena.message_bytes
+    outside_bytes = arena.sparse_bytes + _TEMPORARY_ELEMENT_BYTES * graph.max_chunk_elements
     return state.size_bytes + arena.size_bytes + arena.accumulator_bytes + outside_bytes
 
 

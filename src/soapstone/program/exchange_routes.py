@@ -77,9 +77,12 @@ class ExchangeRoutes:
             return Hop(ring[position + 1], min(position, 1))
         return _find_hop(self.get_neighborhoods(shard, True)[node], chunk, owner, node)
 
-    def get_weight_source(self, shard: ParameterShard, chunk: int, owner: int, node: int) -> int:
-        """Return the node that gives `node` the part of the weights `shard` in chunk `chunk`."""
-        return _find_hop(self.get_neighborhoods(shard, False)[node], chunk, owner, node).target
+    def get_weight_hop(self, shard: ParameterShard, chunk: int, owner: int, node: int) -> Hop:
+        """Return the node that gives `node` the part of the weights `shard` in chunk `chunk`.
+
+        `child_count` other nodes get that part from `node`.
+        """
+        return _find_hop(self.get_neighborhoods(shard, False)[node], chunk, owner, node)
 
     def has_whole_shard(self, shard: ParameterShard, node: int, is_accumulator: bool) -> bool:
         """Return whether `node` exchanges all rows of the resident `shard`, not single ones."""

@@ -74,7 +74,7 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
                         roles[number][stage, rank] = _Role(saved_bytes, is_whole, False)
                     elif region.intersect(chunk_region):
                         roles[number].setdefault((stage, rank), _Role(0, is_whole, is_sparse))
-    state_bytes = _STATE_BYTES_PER_ELEMENT + lowering.strategy.has_weight_deltas
+    state_bytes = _STATE_BYTES_PER_ELEMENT + 2 * lowering.strategy.has_weight_deltas
     keys = [
         (tuple(chunk_roles.items()), state_bytes + _get_sum_bytes(chunk.parameter))
         for chunk, chunk_roles in zip(graph.chunks, roles, strict=True)

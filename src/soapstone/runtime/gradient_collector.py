@@ -11,32 +11,13 @@ from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Accumulator, ParameterShard
-from soapstone.kernels.integers import add_integers, add_packed_integers
 from soapstone.runtime.coverage import Coverage
+from soapstone.runtime.gradient_packing import Payload
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
-from soapstone.spec.errors import CorruptionError
 from soapstone.spec.waits import WaitReason
-
-
-class Payload(NamedTuple):
-    """The received bytes of one piece of an accumulator."""
-
-    data: NDArray[np.uint8]
-    is_packed: bool
-
-    def add_to(self, piece: Accumulator) -> None:
-        """Add the integers to `piece`, which has the shape that they were sent from."""
-        if not self.is_packed:
-            add_integers(piece, self.data.view(piece.dtype).reshape(piece.shape))
-            return
-        try:
-            add_packed_integers(piece, self.data)
-        except ValueError as error:
-            raise CorruptionError(f"a packed gradient changed in memory: {error}") from None
-
 
 AddPiece = Callable[[GradientOffer, int, Payload], None]
 
@@ -182,7 +163,8 @@ class GradientCollector:
         chunks = [chunk] if offer.rows is None else offer.chunks
         if is_relayed or any(self._owned[number].is_in_accumulator for number in chunks):
             self.mixed_step = offer.step
-        add_piece(offer, chunk, Payload(data, message.is_packed))
+        expert_rows = self._ownership.get_expert_rows(chunk)
+        add_piece(offer, chunk, Payload(data, message.is_packed, expert_rows))
         with self._monitor.lock:
             self._free_slots.append(slot)
             self._grant_slots()

@@ -17,11 +17,11 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Accumulator, ParameterShard
 from soapstone.graph.tensor import Region
 from soapstone.kernels.checksums import compute_integer_checksum
-from soapstone.kernels.integers import pack_integers
 from soapstone.program.exchange_routes import ExchangeRoutes, Hop
 from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.coverage import Coverage
-from soapstone.runtime.gradient_collector import GradientCollector, Payload
+from soapstone.runtime.gradient_collector import GradientCollector
+from soapstone.runtime.gradient_packing import Payload, pack_piece
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
@@ -237,7 +237,8 @@ class GradientSender:
         if rows or self._routes.is_packed:
             if (buffer := self._free_buffers.get()) is None:
                 raise ConnectionError("the gradient sender is closed")
-            byte_count, checksum = pack_integers(buffer, piece, clears)
+            expert_rows = self._ownership.get_expert_rows(credit.chunk)
+            byte_count, checksum = pack_piece(buffer, piece, expert_rows, clears)
             on_sent = partial(self._free_buffers.put, buffer)
             self._send_data(peer, credit, buffer[:byte_count], checksum, on_sent)
             self._finish_piece(credit.offer, credit.chunk)

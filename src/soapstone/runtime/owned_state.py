@@ -23,8 +23,8 @@ from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import OptimizerScalars, StepMetrics
 
-Symbols = dict[int, NDArray[np.uint8]]
-"""The matrices of `kernels/deltas.py`, by chunk number."""
+PreviousWeights = dict[int, NDArray[np.uint16]]
+"""The upper 16 bits of the weights that were sent before the last update, by chunk number."""
 
 
 class OwnedState:
@@ -83,18 +83,22 @@ class OwnedState:
         write_multipliers(self._list_grid_chunks(targets, targets, settings))
 
     def apply_update(
-        self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
+        self,
+        job: Job,
+        metrics: StepMetrics,
+        previous: PreviousWeights,
+        publish: Callable[[int], None],
     ) -> None:
         """Advance to `metrics.step`. Call `publish(number)` once the chunks up to it have.
 
-        Unless the step is skipped, `symbols` receive the changes of their chunks' weights.
+        Unless the step is skipped, `previous` receives its chunks' present weights.
         """
         self.scalars = metrics.optimizer_scalars
         if metrics.is_skipped:
             self.compute_multipliers(job, metrics.step + 1, self.multipliers)
             publish(len(self.graph.chunks))
         else:
-            self._run_adamw(job, metrics, symbols, publish)
+            self._run_adamw(job, metrics, previous, publish)
         self.step = metrics.step
         self.gradient_exponent = metrics.next_gradient_exponent
 
@@ -126,7 +130,11 @@ class OwnedState:
         ]
 
     def _run_adamw(
-        self, job: Job, metrics: StepMetrics, symbols: Symbols, publish: Callable[[int], None]
+        self,
+        job: Job,
+        metrics: StepMetrics,
+        previous: PreviousWeights,
+        publish: Callable[[int], None],
     ) -> None:
         # Each computation of the update has its own coefficients, which checks those too.
         self.check.compute_expected_update(adamw.build_update(job, metrics))
@@ -135,7 +143,7 @@ class OwnedState:
         stream = LaunchStream()
         for numbers in self.check.group_chunks():
             with stream.capture_launches():
-                self.check.update_chunks(numbers, self.update, symbols)
+                self.check.update_chunks(numbers, self.update, previous)
                 compute_multipliers(self._list_grid_chunks(numbers, self.multipliers, settings))
             stream.add_callback(functools.partial(publish, numbers[-1]))
         has_non_finite_value = stream.pop_result()

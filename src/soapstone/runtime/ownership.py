@@ -9,6 +9,7 @@ from soapstone.graph.batch import Indices
 from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard
+from soapstone.graph.operators.experts import Experts
 from soapstone.graph.tensor import Parameter, Region
 
 
@@ -27,6 +28,12 @@ class Ownership:
         self._graph = graph
         self.owners = np.array(owners)
         self._row_starts = np.array([chunk.region.row_start for chunk in graph.chunks])
+        self._expert_rows = {
+            parameter: parameter.rows.size // operator.expert_count
+            for operator in graph.operators
+            if isinstance(operator, Experts)
+            for parameter in operator.weights
+        }
         self._pieces: dict[ParameterShard, dict[int, list[ChunkPiece]]] = {}
 
     def get_pieces(self, shard: ParameterShard) -> dict[int, list[ChunkPiece]]:
@@ -55,6 +62,10 @@ class Ownership:
     def get_parameter(self, chunk: int) -> Parameter:
         """Return the parameter that chunk number `chunk` is a part of."""
         return self._graph.chunks[chunk].parameter
+
+    def get_expert_rows(self, chunk: int) -> int:
+        """Return the rows that one expert has in the parameter of `chunk`, or 0 without experts."""
+        return self._expert_rows.get(self.get_parameter(chunk), 0)
 
     def get_sent_encoding(self, chunk: int) -> Encoding:
         """Return the encoding in which the weights of chunk number `chunk` travel."""

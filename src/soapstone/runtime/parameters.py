@@ -19,6 +19,7 @@ from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.instructions import Compute, ParameterUse, Template, find_whole_uses
 from soapstone.runtime.arena import Arena, SparseTable, move_array
 from soapstone.runtime.coverage import Coverage
+from soapstone.runtime.delta_cache import DeltaCache
 from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
 from soapstone.runtime.gradient_sender import GradientSender
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
@@ -94,10 +95,11 @@ class Parameters:
             [arena.get_array(offset, (layout.weight_bytes,), np.uint8) for offset in offsets]
             for offsets in (layout.staging_buffers, layout.delta_buffers)
         )
-        symbols = {
-            number: arena.get_matrix(offset, graph.chunks[number].region, np.uint8)
-            for number, offset in layout.symbols.items()
+        previous = {
+            number: arena.get_matrix(offset, graph.chunks[number].region, np.uint16)
+            for number, offset in layout.previous_weights.items()
         }
+        cache = arena.get_array(layout.delta_cache, (layout.delta_cache_bytes,), np.uint8)
         window = UPLINK_WINDOW if has_limited_uplinks else DEFAULT_WINDOW
         multipliers = {
             parameter: arena.get_array(offset, (2, parameter.rows.size), np.float32)
@@ -113,7 +115,15 @@ class Parameters:
         self._packer = BackgroundQueue("packer", monitor)
         self._unpacker = BackgroundQueue("unpacker", monitor)
         self._server = WeightServer(
-            peers, monitor, ownership, state, symbols, staging, window, self._packer
+            peers,
+            monitor,
+            ownership,
+            state,
+            previous,
+            DeltaCache(cache),
+            staging,
+            window,
+            self._packer,
         )
         self._weights = WeightFetcher(
             peers,
@@ -167,8 +177,9 @@ class Parameters:
                 item for shard, item in accumulators.items() if shard not in self._row_accumulators
             ],
             "row_accumulator": [accumulators[shard] for shard in self._row_accumulators],
-            "message_buffer": [*send_buffers, *receive_buffers, *staging, *delta_buffers],
-            "symbols": list(symbols.values()),
+            "message_buffer": [*send_buffers, *receive_buffers, *staging, *delta_buffers]
+            + [cache] * bool(cache.size),
+            "previous_weights": list(previous.values()),
         }
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._resident_fetches: list[Fetch] = []
@@ -257,9 +268,9 @@ class Parameters:
 
     def apply_update(self, job: Job, metrics: StepMetrics) -> None:
         """Advance the owned state to `metrics.step`, and serve each chunk as soon as it has."""
-        self._server.symbol_step = None if metrics.is_skipped else metrics.step
+        self._server.update_step = None if metrics.is_skipped else metrics.step
         publish = partial(self.publish_chunks, metrics.step)
-        self._state.apply_update(job, metrics, self._server.symbols, publish)
+        self._state.apply_update(job, metrics, self._server.previous, publish)
 
     def get_weights(self, use: ParameterUse) -> Matrix:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,7 +19,7 @@ from soapstone.graph.operator import ParameterShard
 from soapstone.kernels.checksums import compute_checksum, copy_with_checksums
 from soapstone.kernels.deltas import apply_deltas
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
-from soapstone.program.exchange_routes import ExchangeRoutes
+from soapstone.program.exchange_routes import ExchangeRoutes, Hop
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import ChunkPiece, Ownership
@@ -65,11 +66,16 @@ class Fetch:
 
 
 class _Source(NamedTuple):
-    """The `pieces` of one request to `node`. With `may_pack`, it is one, and `node` owns it."""
+    """The `pieces` of one request to `node`, which reach it through `relay_count` relays.
+
+    Those count `node` too. With `may_pack`, it is one piece, which may be `is_relayed` further.
+    """
 
     node: int
     pieces: list[ChunkPiece]
+    relay_count: int
     may_pack: bool
+    is_relayed: bool
 
 
 @dataclass
@@ -80,6 +86,7 @@ class _Target:
     request: WeightRequest
     pieces: list[ChunkPiece]
     matrices: list[NDArray[Any]]
+    is_relayed: bool
     buffer: NDArray[np.uint8] | None = None
     payload_bytes: int = 0
 
@@ -90,6 +97,9 @@ class WeightFetcher:
     A resident matrix that has the previous step's weights gets only their packed differences. Each
     such request holds one of `buffers`. They take turns among the owners, from the node's successor
     on, so that all owners send at a time. Without `buffers`, nothing is packed.
+
+    A request leaves one buffer free for each relay on its way. So the requests that relays wait
+    for always get one, and no cycle of waits can form.
 
     Weights of a quantized parameter come with their rows' `multipliers`, and stay bfloat16. Others
     that travel as bfloat16 are widened in their destination.
@@ -121,7 +131,8 @@ class WeightFetcher:
         self._sources: dict[tuple[ParameterShard, bool], list[_Source]] = {}
         self._targets: dict[int, _Target] = {}
         self._resident_steps: dict[ParameterShard, int] = {}  # Of each shard's last whole fetch.
-        self._unsent: list[tuple[int, bool, int, WeightRequest]] = []
+        # Heaps of requests, by their relay count.
+        self._unsent: dict[int, list[tuple[int, bool, int, WeightRequest]]] = defaultdict(list)
         self._turns: Counter[int] = Counter()  # The requests for each node in `_unsent` so far.
         peers.register(WeightData, self._handle_data, self._get_buffers)
 
@@ -142,7 +153,7 @@ class WeightFetcher:
         fetch = Fetch(step, shard, matrix, is_resident, len(sources))
         has_previous = is_resident and self._resident_steps.get(shard) == step - 1
         has_values = is_resident and self._resident_steps.get(shard) == step
-        for node, pieces, may_pack in sources:
+        for node, pieces, relay_count, may_pack, is_relayed in sources:
             number = next(self._request_ids)
             chunks = [piece.chunk for piece in pieces]
             is_packed = may_pack and has_previous
@@ -150,9 +161,9 @@ class WeightFetcher:
                 number, step, chunks, shard.region, operator, is_packed, has_values
             )
             matrices = [matrix[piece.shard_index] for piece in pieces]
-            self._targets[number] = _Target(fetch, request, pieces, matrices)
+            self._targets[number] = _Target(fetch, request, pieces, matrices, is_relayed)
             if is_packed:
-                self._queue_request(node, request)
+                self._queue_request(node, relay_count, request)
             else:
                 self._peers.send(node, request)
         return fetch
@@ -206,31 +217,32 @@ class WeightFetcher:
             groups = defaultdict(list)
             for owner, pieces in self._ownership.get_pieces(shard).items():
                 for piece in pieces if owner != node else ():
-                    source = owner
-                    if is_resident:
-                        source = self._routes.get_weight_source(shard, piece.chunk, owner, node)
+                    path = [Hop(node), *[Hop(owner)] * (not is_resident)]
+                    while (source := path[-1].target) != owner:
+                        path.append(self._routes.get_weight_hop(shard, piece.chunk, owner, source))
                     is_staged = self._ownership.get_sent_encoding(piece.chunk) is not FLOAT32
-                    is_staged |= has_deltas and source == owner
-                    groups[source, source == owner, piece.chunk * is_staged].append(piece)
+                    is_single = is_staged or has_deltas
+                    is_relayed = has_deltas and path[1].child_count > 0
+                    key = path[1].target, len(path) - 2, is_relayed, piece.chunk * is_single
+                    groups[key].append(piece)
             self._sources[shard, is_resident] = [
-                _Source(source, sorted(pieces), has_deltas and is_owner)
-                for (source, is_owner, _), pieces in groups.items()
+                _Source(source, sorted(pieces), relay_count, has_deltas, is_relayed)
+                for (source, relay_count, is_relayed, _), pieces in groups.items()
             ]
         return self._sources[shard, is_resident]
 
-    def _queue_request(self, node: int, request: WeightRequest) -> None:
+    def _queue_request(self, node: int, relay_count: int, request: WeightRequest) -> None:
         with self._monitor.lock:
-            if not self._unsent:
+            if not any(self._unsent.values()):
                 self._turns.clear()
             self._turns[node] += 1
-            heapq.heappush(
-                self._unsent, (self._turns[node], node < self._peers.node, node, request)
-            )
+            entry = self._turns[node], node < self._peers.node, node, request
+            heapq.heappush(self._unsent[relay_count], entry)
             self._send_queued_requests()
 
     def _send_queued_requests(self) -> None:
-        while self._unsent and self._free_buffers:
-            *_, node, request = heapq.heappop(self._unsent)
+        while heaps := [h for n, h in self._unsent.items() if h and n < len(self._free_buffers)]:
+            *_, node, request = heapq.heappop(min(heaps, key=itemgetter(0)))
             self._targets[request.request].buffer = self._free_buffers.pop()
             self._peers.send(node, request)
 
@@ -298,8 +310,12 @@ class WeightFetcher:
         matrix = target.matrices[0]
         if message.is_packed and target.buffer is not None:
             is_rounded = self._ownership.get_sent_encoding(target.pieces[0].chunk) is BFLOAT16
+            data = target.buffer[: target.payload_bytes]
+            if target.is_relayed:
+                key = target.pieces[0].chunk, target.request.region
+                self._server.cache.store_entry(target.fetch.step, key, data)
             try:
-                apply_deltas(matrix, target.buffer[: target.payload_bytes], is_rounded)
+                apply_deltas(matrix, data, is_rounded)
             except ValueError as error:
                 raise CorruptionError(f"packed weights changed in memory: {error}") from None
         else:

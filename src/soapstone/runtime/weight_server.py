@@ -14,8 +14,9 @@ from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.deltas import pack_deltas
 from soapstone.kernels.rowwise.narrowing import convert_matrix
+from soapstone.runtime.delta_cache import DeltaCache, PieceKey
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
-from soapstone.runtime.owned_state import OwnedState, Symbols
+from soapstone.runtime.owned_state import OwnedState, PreviousWeights
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import (
     Multipliers,
@@ -37,9 +38,6 @@ class Window(NamedTuple):
 
 DEFAULT_WINDOW, UPLINK_WINDOW = Window(8 << 20, 4), Window(1 << 20, 2)
 """The default overflows the queue of a saturated uplink (journal/saturated-uplinks.md)."""
-
-PieceKey = tuple[int, tuple[int, ...]]
-"""A chunk's number and a shard's region."""
 
 
 class ServedPiece(NamedTuple):
@@ -73,9 +71,9 @@ class WeightServer:
     replicas. Requests are served in the order of first use, and those for one chunk from the node's
     successor on, so that owners send to different nodes at a time.
 
-    An owned piece is packed into a `staging` buffer if the requester has the previous step's, and
-    else rounded into one if it is only used as bfloat16. Packing needs the chunk's `symbols`, which
-    the update of `symbol_step` wrote.
+    A piece travels packed in a `staging` buffer if the requester has the previous step's, and is
+    else rounded into one if it is only used as bfloat16. Its owner packs it once, from the weights
+    `previous` to the update of `update_step`. Further answers, and a relay's, come from `cache`.
 
     Relays pass the owner's checksums on. The owner's memory is verified after all its readers.
     """
@@ -86,13 +84,15 @@ class WeightServer:
         monitor: Monitor,
         ownership: Ownership,
         state: OwnedState,
-        symbols: Symbols,
+        previous: PreviousWeights,
+        cache: DeltaCache,
         staging: list[NDArray[np.uint8]],
         window: Window,
         packer: BackgroundQueue,
     ) -> None:
-        self.symbols = symbols
-        self.symbol_step: int | None = None
+        self.previous = previous
+        self.cache = cache
+        self.update_step: int | None = None
         self._peers = peers
         self._monitor = monitor
         self._ownership = ownership
@@ -184,11 +184,9 @@ class WeightServer:
         request = pending.request
         chunk = request.chunks[0]
         encoding = self._ownership.get_sent_encoding(chunk)
-        is_packed = request.has_previous and request.step == self.symbol_step
-        is_packed &= chunk in self.symbols
         arrived = self._arrived.get((chunk, request.region))
         dtype = arrived.matrix.dtype if arrived else FLOAT32.dtype
-        is_staged = (is_packed or dtype != encoding.dtype) and not request.has_values
+        is_staged = (request.has_previous or dtype != encoding.dtype) and not request.has_values
         if is_staged and not self._free_staging:
             return False
         buffer = self._free_staging.pop() if is_staged else None
@@ -198,11 +196,11 @@ class WeightServer:
         byte_count *= not request.has_values
         self._unacknowledged_bytes[pending.peer, request.request] = byte_count
         self._window_bytes += byte_count
-        self._packer.submit(partial(self._send_answer, pending.peer, request, buffer, is_packed))
+        self._packer.submit(partial(self._send_answer, pending.peer, request, buffer))
         return True
 
     def _send_answer(
-        self, peer: int, request: WeightRequest, buffer: NDArray[np.uint8] | None, is_packed: bool
+        self, peer: int, request: WeightRequest, buffer: NDArray[np.uint8] | None
     ) -> None:
         encoding = self._ownership.get_sent_encoding(request.chunks[0])
         keys = [(chunk, request.region) for chunk in request.chunks]
@@ -212,31 +210,34 @@ class WeightServer:
         ]
         arrays = [] if request.has_values else [piece.matrix for piece in pieces]
         on_sent: Callable[[], None] | None = None
+        is_packed = False
         if buffer is not None:
-            arrays = [self._stage_piece(buffer, keys[0], arrays[0], encoding, is_packed)]
-            name = "weights.packed" if is_packed else "weights.rounded"
-            reach_failpoint(name, arrays=arrays, step=request.step)
+            if request.has_previous and (size := self._pack_piece(buffer, request.step, keys[0])):
+                arrays = [buffer[:size]]
+                is_packed = True
+                reach_failpoint("weights.packed", arrays=arrays, step=request.step)
+            elif arrays[0].dtype != encoding.dtype:
+                arrays = [np.ndarray(arrays[0].shape, encoding.dtype, buffer)]
+                convert_matrix(arrays[0], pieces[0].matrix, is_serial=True)
+                reach_failpoint("weights.rounded", arrays=arrays, step=request.step)
             on_sent = partial(self._release_staging, buffer)
         checksums = [piece.checksum for piece in pieces]
         message = WeightData(request.request, checksums, pieces[0].multipliers, is_packed)
         payload = [view for array in arrays for view in get_byte_views(array)]
         self._peers.send(peer, message, payload, on_sent)
 
-    def _stage_piece(
-        self,
-        buffer: NDArray[np.uint8],
-        key: PieceKey,
-        matrix: NDArray[Any],
-        encoding: Encoding,
-        is_packed: bool,
-    ) -> NDArray[Any]:
-        """Return the part of `buffer` into which the float32 `matrix` was packed or rounded."""
-        if is_packed:
-            symbols = self.symbols[key[0]][self._ownership.get_chunk_index(*key)]
-            return buffer[: pack_deltas(buffer, symbols, matrix, encoding is BFLOAT16)]
-        rounded: NDArray[Any] = np.ndarray(matrix.shape, encoding.dtype, buffer)
-        convert_matrix(rounded, matrix, is_serial=True)
-        return rounded
+    def _pack_piece(self, buffer: NDArray[np.uint8], step: int, key: PieceKey) -> int:
+        """Write the differences of `step` to `buffer`. Return their size, or 0 without any."""
+        chunk = key[0]
+        size = self.cache.copy_entry(step, key, buffer)
+        if size or step != self.update_step or chunk not in self.previous:
+            return size
+        index = self._ownership.get_chunk_index(*key)
+        weights = self._state.weights[chunk][index]
+        is_rounded = self._ownership.get_sent_encoding(chunk) is BFLOAT16
+        if size := pack_deltas(buffer, self.previous[chunk][index], weights, is_rounded):
+            self.cache.store_entry(step, key, buffer[:size])
+        return size
 
     def _release_staging(self, buffer: NDArray[np.uint8]) -> None:
         with self._monitor.lock:

@@ -70,7 +70,7 @@ FAILPOINT_FLIPS = {
 }
 MEMORY_FLIPS = injector.MEMORY_FLIPS | {
     key.replace("_", " "): key
-    for key in ("owned_multipliers", "multipliers", "prepared_weights", "symbols")
+    for key in ("owned_multipliers", "multipliers", "prepared_weights", "previous_weights")
 }
 FLIP_KINDS = (*FAILPOINT_FLIPS, *MEMORY_FLIPS, *injector.ENGINE_FLIPS)
 FLIP_PROBABILITY = 0.5

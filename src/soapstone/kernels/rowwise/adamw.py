@@ -18,14 +18,13 @@ from soapstone.kernels.array_tables import (
 )
 from soapstone.kernels.checksums import get_checksum_terms
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.deltas import compute_symbols, load_lanes, store_lanes
+from soapstone.kernels.deltas import get_upper_halves, load_lanes, store_lanes
 from soapstone.kernels.jit.compiler import (
     Float32Array,
     Float32Matrix,
     Float64Array,
     Int64Array,
     Int64Matrix,
-    UInt8Array,
     inline_function,
 )
 from soapstone.kernels.rowwise.rows import load_columns, store_columns
@@ -35,7 +34,7 @@ from soapstone.kernels.threadpool.pool import kernel
 _SEGMENT_ELEMENTS = 4096
 """The elements of one partial sum of squares, which divide those of a work item."""
 
-_NO_SYMBOLS = np.empty(0, np.uint8)
+_NO_PREVIOUS = np.empty(0, np.uint16)
 _NO_MULTIPLIERS = np.empty(0, np.float32)
 
 UPDATE_CHECKSUM_COUNT = 7
@@ -80,14 +79,14 @@ class Conversion(NamedTuple):
 class ChunkUpdate(NamedTuple):
     """Update `arrays`, which are the weights, both moments and the gradient, in place.
 
-    `checksums` add the `UPDATE_CHECKSUM_COUNT` checksums. Any `symbols` receive the result of
-    `deltas.compute_symbols` with `is_rounded`.
+    `checksums` add the `UPDATE_CHECKSUM_COUNT` checksums. `previous` receives the old weights'
+    `deltas.get_upper_halves` with `is_rounded`.
     """
 
     arrays: Sequence[Float32Array]
     coefficients: Coefficients
     checksums: Int64Array | None = None
-    symbols: UInt8Array | None = None
+    previous: NDArray[np.uint16] | None = None
     is_rounded: bool = False
 
 
@@ -207,7 +206,7 @@ def _update_elements(
 ) -> bool:
     """Apply AdamW to the item's elements, and return whether a result is not finite.
 
-    A row of `scalars` has the `Coefficients`, whether there are symbols, and `is_rounded`.
+    A row of `scalars` has the `Coefficients`, whether there is `previous`, and `is_rounded`.
     """
     if is_dry_run:
         item = (item + count_items(table) // 2) % count_items(table)
@@ -216,7 +215,7 @@ def _update_elements(
     first_moment = get_array_address(table, entry, 1)
     second_moment = get_array_address(table, entry, 2)
     gradient = get_array_address(table, entry, 3)
-    symbols = get_array_address(table, entry, 5)
+    previous = get_array_address(table, entry, 5)
     (
         gradient_scale,
         first_decay,
@@ -227,7 +226,7 @@ def _update_elements(
         step_size,
         root_scale,
         epsilon,
-        has_symbols,
+        has_previous,
         is_rounded,
     ) = scalars[entry]
     # A product with zero is NaN exactly if its other factor is not finite.
@@ -247,11 +246,10 @@ def _update_elements(
         first = simd.fma(clipped, first_rate, first * first_decay)
         second = simd.fma(clipped * second_rate, clipped, second * second_decay)
         direction = first / simd.fma(simd.sqrt(second), root_scale, epsilon)
-        old_values = values
+        if has_previous:
+            halves = simd.convert(np.uint16, get_upper_halves(values, is_rounded != 0))
+            store_lanes(previous + 2 * index, halves, stop - index)
         values = simd.fma(direction, -step_size, values * weight_scale)
-        if has_symbols:
-            vector = compute_symbols(old_values, values, is_rounded != 0)
-            store_lanes(symbols + index, vector, stop - index)
         if not is_dry_run:
             store_columns(first_moment, index, stop, first)
             store_columns(second_moment, index, stop, second)
@@ -274,13 +272,13 @@ def apply_updates(updates: Sequence[ChunkUpdate], *, is_dry_run: bool = False) -
     """
     entries: list[Entry] = []
     scalars = []
-    for arrays, coefficients, checksums, symbols, is_rounded in updates:
+    for arrays, coefficients, checksums, previous, is_rounded in updates:
         check_arrays(arrays, [np.float32] * 4)
-        if symbols is not None:
-            check_arrays((arrays[0], symbols), (np.float32, np.uint8))
+        if previous is not None:
+            check_arrays((arrays[0], previous), (np.float32, np.uint16))
         checksums = _check_checksums(checksums, UPDATE_CHECKSUM_COUNT)
-        entries.append((*arrays, checksums, _NO_SYMBOLS if symbols is None else symbols))
-        scalars.append((*coefficients, symbols is not None, is_rounded))
+        entries.append((*arrays, checksums, _NO_PREVIOUS if previous is None else previous))
+        scalars.append((*coefficients, previous is not None, is_rounded))
     with np.errstate(over="ignore"):  # An infinite coefficient gives a state that is not finite.
         return _update_elements.run(
             *build_table(entries), np.array(scalars, np.float32), is_dry_run

@@ -3,8 +3,6 @@
 A job with a `backup_url` is planned with one such process on every node.
 """
 
-import math
-
 from soapstone.data.roots import is_url
 from soapstone.graph.graph import Graph
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
@@ -32,7 +30,7 @@ _FILE_BYTES = 4096
 
 def count_band_elements(graph: Graph) -> int:
     """Return the most elements whose state a writer holds."""
-    return max(BAND_ELEMENTS, *map(math.prod, graph.chunk_shapes))
+    return max(BAND_ELEMENTS, graph.max_chunk_elements)
 
 
 def estimate_writer_bytes(job: Job, graph: Graph) -> int:

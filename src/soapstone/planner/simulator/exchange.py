@@ -243,7 +243,6 @@ def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int)
         for owner in [owner for owner in outside if domains[owner] == domains[node]]:
             add_total(owner, outside.pop(owner), led_fraction)
         outside_total = [sum(column) for column in zip(*outside.values(), strict=True)]
-        outside_total[4:] = [0.0]  # Relays do not pack weights.
         for member in members if outside else ():
             add_total(member, outside_total, led_fraction / len(members))
         led_fraction = 1 / len(members)

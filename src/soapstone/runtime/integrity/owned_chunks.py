@@ -177,16 +177,19 @@ class OwnedChunkCheck(IntegrityCheck):
         stream.finish_launches()
 
     def update_chunks(
-        self, numbers: Iterable[int], update: adamw.Update, symbols: Mapping[int, NDArray[np.uint8]]
+        self,
+        numbers: Iterable[int],
+        update: adamw.Update,
+        previous: Mapping[int, NDArray[np.uint16]],
     ) -> None:
         """Launch the update of the chunks `numbers`. Call `finish_update` when all have ended."""
         updates = []
         for number in numbers:
             updates.append(self._build_update(number, update, self._update_checksums[1]))
-            if number in symbols:
+            if number in previous:
                 encoding = self._graph.get_sent_encoding(self._chunks[number].parameter)
                 updates[-1] = updates[-1]._replace(
-                    symbols=symbols[number].reshape(-1), is_rounded=encoding is BFLOAT16
+                    previous=previous[number].reshape(-1), is_rounded=encoding is BFLOAT16
                 )
         apply_updates(updates)
 
