@@ -60,6 +60,13 @@ def test_a_sliced_slot_is_smaller_than_an_unsliced_one(tmp_path, family, precisi
         assert (Pool.GRADIENT_FRAME in pools) == (phase == Phase.INPUT_GRADIENT)
 
 
+def test_a_worker_slices_only_its_own_stage(tmp_path):
+    job, plan = build_sliced_case(tmp_path, "llama", "bf16")
+    lowering = lower_strategy(job, build_graph(job), plan.strategy, node=1, slicings=[ALL_PHASES])
+    assert len(lowering.templates) == 2
+    assert list(lowering.sliced_templates[ALL_PHASES]) == [1]
+
+
 @pytest.mark.parametrize(("family", "precision"), CASES)
 def test_slots_that_share_one_gradient_frame_equal_the_reference(
     tmp_path, monkeypatch, family, precision

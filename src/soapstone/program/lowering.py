@@ -44,13 +44,14 @@ _Round = list[tuple[PlacedShard, Pass]]
 class Lowering:
     """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule.
 
-    `sliced_templates[slicing]` replaces them for micro-batches with that `slicing`.
+    `sliced_templates[slicing]` replaces them for micro-batches with that `slicing`. A worker's
+    lowering has those only for the stages of its node.
     """
 
     strategy: Strategy
     mode: Mode
     templates: list[list[Template]]
-    sliced_templates: dict[Slicing, list[list[Template]]]
+    sliced_templates: dict[Slicing, dict[int, list[Template]]]
 
     @cached_property
     def roles(self) -> dict[int, dict[int, tuple[int, int]]]:
@@ -98,11 +99,11 @@ def lower_strategy(
     Each of `slicings` gets templates that slice those of its phases that `strategy` can. Those of
     `node` get their checksums, which only the worker that runs a template needs.
     """
-    templates = _build_templates(job, graph, strategy, mode, Slicing.NONE)
+    templates = list(_build_templates(job, graph, strategy, mode, Slicing.NONE).values())
     possible = find_sliceable_phases(job, graph, strategy) if mode is Mode.TRAINING else 0
     effective = {slicing: slicing & possible for slicing in slicings if slicing & possible}
     variants = {
-        slicing: _build_templates(job, graph, strategy, mode, slicing)
+        slicing: _build_templates(job, graph, strategy, mode, slicing, node)
         for slicing in set(effective.values())
     }
     sliced = {slicing: variants[key] for slicing, key in effective.items()}
@@ -113,8 +114,14 @@ def lower_strategy(
 
 
 def _build_templates(
-    job: Job, graph: Graph, strategy: Strategy, mode: Mode, slicing: Slicing
-) -> list[list[Template]]:
+    job: Job,
+    graph: Graph,
+    strategy: Strategy,
+    mode: Mode,
+    slicing: Slicing,
+    node: int | None = None,
+) -> dict[int, list[Template]]:
+    """Return the templates of each stage, or of each that `node` is a member of."""
     templates = [
         [Template(_list_task_phases(stage, mode)) for _ in range(stage.width)]
         for stage in strategy.stages
@@ -123,7 +130,13 @@ def _build_templates(
     batch_tokens = find_largest_size(job).sample_count * job.max_sample_tokens
     slices = list_slices(job, graph, strategy)
     _Lowerer(graph, strategy, budget, templates, Slicing.INPUT_GRADIENT in slicing).run(mode)
-    for stage, stage_templates in zip(strategy.stages, templates, strict=True):
+    selected = {
+        index: templates[index]
+        for index, stage in enumerate(strategy.stages)
+        if node is None or node in chain(*stage.replicas)
+    }
+    for index, stage_templates in selected.items():
+        stage = strategy.stages[index]
         for template in stage_templates:
             for phase, instructions in template.phases.items() if not stage.is_resident else ():
                 template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
@@ -132,7 +145,7 @@ def _build_templates(
             slice_template(graph, template, slicing, slices, stage.width > 1)
             lay_out_template(template)
             template.sparse_tables = find_sparse_tables(template, batch_tokens)
-    return templates
+    return selected
 
 
 def _list_task_phases(stage: Stage, mode: Mode) -> tuple[Phase, ...]:

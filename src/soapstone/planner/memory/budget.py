@@ -160,9 +160,10 @@ def _estimate_commit_bytes(problem: Problem) -> int:
 
 
 def _estimate_program_bytes(lowerings: Sequence[Lowering]) -> int:
-    """Return the size of the Python objects in which each worker holds the whole program."""
+    """Return a bound on the size of the Python objects in which a worker holds the program."""
     templates = [t for lowering in lowerings for stage in lowering.templates for t in stage]
-    templates += {t for stages in lowerings[0].sliced_templates.values() for t in chain(*stages)}
+    sliced = lowerings[0].sliced_templates.values()
+    templates += {t for stages in sliced for t in chain(*stages.values())}
     phases = (instructions for template in templates for instructions in template.phases.values())
     counts = Counter(type(instruction) for instructions in phases for instruction in instructions)
     return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES

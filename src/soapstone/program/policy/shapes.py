@@ -65,6 +65,7 @@ def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
         sliced = {
             slicing: _list_piece_shapes([template.pieces for template in variants[index]])
             for slicing, variants in lowering.sliced_templates.items()
+            if index in variants
         }
         sends = (send for item in templates for send in item.outbox[Phase.INPUT_GRADIENT])
         targets = sorted({send.peer.stage for send in sends})
