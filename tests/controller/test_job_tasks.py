@@ -34,7 +34,11 @@ def test_an_exception_while_planning_fails_only_its_job(tmp_path):
                 await asyncio.sleep(0.01)
             submissions = [api.Submission(api.Specification(build_job()), key) for key in "ab"]
             failing, other = [job_commands.submit_job(active.coordinator, s) for s in submissions]
-            active.request_plan(SimpleNamespace(job_id=failing.record.job_id, is_background=False))
+            active.request_plan(
+                SimpleNamespace(
+                    job_id=failing.record.job_id, is_forecast=False, is_background=False
+                )
+            )
             await active.wait_until(lambda: not failing.is_active)
             await active.confirm_changes(failing.writer)
             await active.verify_term()

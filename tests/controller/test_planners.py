@@ -166,10 +166,10 @@ def test_slow_first_plans_leave_a_planner_to_a_repair(monkeypatch):
 
     async def request_repair():
         planners = Planners()
-        first = SimpleNamespace(is_background=False, previous=None, user="a")
+        first = SimpleNamespace(is_forecast=False, is_background=False, previous=None, user="a")
         tasks = [asyncio.create_task(planners.plan(first)) for _ in range(10)]
         await asyncio.wait(tasks, timeout=0.01)
-        repair = SimpleNamespace(is_background=False, previous=b"plan")
+        repair = SimpleNamespace(is_forecast=False, is_background=False, previous=b"plan")
         return await asyncio.wait_for(planners.plan(repair), 5)
 
     monkeypatch.setattr(PlannerPool, "plan", answer_only_repairs)
@@ -189,7 +189,7 @@ def test_one_users_searches_delay_no_sizing_and_no_other_users_search(monkeypatc
     async def send_requests():
         planners = Planners()
         busy, other = (
-            SimpleNamespace(is_background=False, previous=None, user=user)
+            SimpleNamespace(is_forecast=False, is_background=False, previous=None, user=user)
             for user in ("busy", "other")
         )
         tasks = [asyncio.create_task(planners.plan(busy)) for _ in range(20)]

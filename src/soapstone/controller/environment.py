@@ -53,6 +53,9 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     # The nodes of `cluster` that the repair of `running` must leave out.
     omitted_nodes: tuple[str, ...] = ()
     user: str = ""  # The job's owner, whose searches take turns with those of others.
+    # True if `running` is only to be simulated. A step of it has sent `sent_gradient_bytes`.
+    is_forecast: bool = False
+    sent_gradient_bytes: int = 0
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):
@@ -95,6 +98,8 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     saved_loss_seconds: float = 0.0
     # True if the search was cut short, so that the job's nodes could start.
     is_preliminary: bool = False
+    # The `Cluster.gradient_size_ratio` that a forecast has found.
+    gradient_size_ratio: float = 1.0
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):
@@ -175,7 +180,7 @@ class Environment(Protocol):
     def request_plan(self, request: PlanRequest) -> None:
         """Start planning, and later call `handle_plan` with `request` and its result.
 
-        The job's previous request with the same `is_background` may be cancelled.
+        The job's previous request with the same `is_background` and `is_forecast` may be cancelled.
         """
 
     def cancel_plans(self, job_id: str) -> None:

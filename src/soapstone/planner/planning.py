@@ -23,7 +23,7 @@ from soapstone.planner.replan.resize import resize_plan
 from soapstone.planner.replan.single_stage import find_single_stage
 from soapstone.planner.search.finalists import Finalist, search_strategy, simulate_strategy
 from soapstone.planner.search.random_strategy import draw_strategy
-from soapstone.planner.simulator.step import Simulation, simulate_step
+from soapstone.planner.simulator.step import Simulation, count_gradient_bytes, simulate_step
 from soapstone.planner.workload import get_step_tokens
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
@@ -35,6 +35,7 @@ from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
 from soapstone.spec.step_sizes import estimate_tokens
 
 _MAX_RANDOM_DRAWS = 20
+_MAX_GRADIENT_SIZE_RATIO = 1.8
 
 
 class SimulatedPlan(NamedTuple):
@@ -202,12 +203,26 @@ def assemble_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Asse
 @pause_collector()
 def predict_running_step(job: Job, cluster: Cluster, plan: Plan) -> float:
     """Return the step time of `plan` at the speeds in `cluster`. Its workers have their memory."""
-    nodes = _select_plan_nodes(cluster, plan)
-    problem = Problem(job, nodes, plan.snapshot_interval)
-    assembly = Assembler(problem, plan.strategy, plan.schedule).measure(
-        plan.schedule, plan.list_owners()
-    )
-    return simulate_step(problem, assembly).step_seconds
+    return simulate_step(*_assemble_running(job, cluster, plan)).step_seconds
+
+
+@pause_collector()
+def measure_gradient_size_ratio(job: Job, cluster: Cluster, plan: Plan, sent_bytes: int) -> float:
+    """Return `sent_bytes` over the gradient bytes that the model expects of a step of `plan`.
+
+    Return the ratio of `cluster` if the step shows nothing about packing, or was repeated.
+    """
+    if not plan.strategy.pack_gradients or not all(s.is_resident for s in plan.strategy.stages):
+        return cluster.gradient_size_ratio
+    expected_bytes = count_gradient_bytes(*_assemble_running(job, cluster, plan))
+    is_valid = 0 < sent_bytes < _MAX_GRADIENT_SIZE_RATIO * expected_bytes
+    return sent_bytes / expected_bytes if is_valid else cluster.gradient_size_ratio
+
+
+def _assemble_running(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Assembly]:
+    problem = Problem(job, _select_plan_nodes(cluster, plan), plan.snapshot_interval)
+    assembler = Assembler(problem, plan.strategy, plan.schedule)
+    return problem, assembler.measure(plan.schedule, plan.list_owners())
 
 
 def _fit_roles(

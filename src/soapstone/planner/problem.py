@@ -71,6 +71,7 @@ class Problem:
         self.required_degrees = list_required_degrees(self.job, self.graph)
         self.hardware = Hardware(cluster, job.precision)
         self.losses_per_second = cluster.losses_per_second
+        self.gradient_size_ratio = cluster.gradient_size_ratio
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
         self.replayer_bytes = _REPLAYER_BYTES + rates.STATE_BYTES_PER_ELEMENT * max(
             self.chunk_sizes
@@ -150,7 +151,8 @@ class Problem:
     def get_format(self, is_resident: bool, is_gradient: bool) -> rates.ElementFormat:
         """Return the cost of sending the mean weight or gradient element, packed if possible."""
         if is_gradient:
-            return rates.get_gradient_format(True, self.job.precision)
+            size, seconds = rates.get_gradient_format(True, self.job.precision)
+            return rates.ElementFormat(self.gradient_size_ratio * size, seconds)
         return rates.get_weight_format(self._sent_weight_bytes, is_resident)
 
     @cached_property

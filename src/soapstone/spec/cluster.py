@@ -71,7 +71,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
 class Cluster(msgspec.Struct, frozen=True):
     """Nodes and the network between them. `round_trip_ms` holds between racks too by default.
 
-    A job has lost nodes at the rate `losses_per_second`, which is set only for its searches.
+    The last two fields are set only for a running job. It has lost nodes at the rate
+    `losses_per_second`, and its packed gradients have `gradient_size_ratio` times the usual size.
     """
 
     nodes: tuple[Node, ...]
@@ -79,6 +80,7 @@ class Cluster(msgspec.Struct, frozen=True):
     round_trip_ms: float = 0.1
     cross_rack_round_trip_ms: float | None = None
     losses_per_second: float = 0.0
+    gradient_size_ratio: float = 1.0
 
     def select_nodes(self, nodes: Sequence[Node]) -> "Cluster":
         """Return this network with `nodes`, and with the medians of what they have measured.
@@ -96,4 +98,5 @@ class Cluster(msgspec.Struct, frozen=True):
             median(round_trips or [self.round_trip_ms]),
             median(remote) if remote else self.cross_rack_round_trip_ms,
             self.losses_per_second,
+            self.gradient_size_ratio,
         )

@@ -54,11 +54,13 @@ def build_step_profile(
     predicted_seconds: float,
     precision: Precision,
     delays: Sequence[Delay],
+    corrected_seconds: float | None = None,
 ) -> StepProfile | None:
     """Return the profile of `step`, or None if its workers have not timed it.
 
     `nodes` are by name. The plan has `predicted_seconds` for those nodes at `speeds`. The longest
-    of the step's `delays` is named whatever the prediction, which can include it.
+    of the step's `delays` is named whatever the prediction, which can include it. The profile
+    shows `corrected_seconds`, the prediction at measured speeds, but explains the original one.
     """
     works = {name: report.work for name, report in step.reports.items()}
     core_count = sum(nodes[name].cores for name in works)
@@ -88,7 +90,7 @@ def build_step_profile(
     return StepProfile(
         step=step.metrics.step,
         step_seconds=step_seconds,
-        predicted_seconds=predicted_seconds,
+        predicted_seconds=corrected_seconds or predicted_seconds,
         peak_fraction=sum(work.model_gflop for work in works.values()) / step_seconds / peak_gflops,
         slowdown=slowdown,
         task_seconds=sum(weights[name] * work.busy_seconds for name, work in works.items()),

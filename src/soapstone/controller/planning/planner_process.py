@@ -25,7 +25,13 @@ from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.losses import compute_loss_seconds
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.node_sets import try_node_sets
-from soapstone.planner.planning import adapt_plan, plan_job, predict_running_step, search_nodes
+from soapstone.planner.planning import (
+    adapt_plan,
+    measure_gradient_size_ratio,
+    plan_job,
+    predict_running_step,
+    search_nodes,
+)
 from soapstone.planner.problem import Problem
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
@@ -161,6 +167,17 @@ def simulate_eviction(
     )
 
 
+def forecast_step(job: Job, cluster: Cluster, running: Plan, sent_bytes: int) -> PlanOutline:
+    """Return `running` with its step on `cluster`, if its gradients take `sent_bytes` a step."""
+    ratio = measure_gradient_size_ratio(job, cluster, running, sent_bytes)
+    cluster = msgspec.structs.replace(cluster, gradient_size_ratio=ratio)
+    return msgspec.structs.replace(
+        outline_plan(job, running),
+        step_seconds=predict_running_step(job, cluster, running),
+        gradient_size_ratio=ratio,
+    )
+
+
 def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
     """Return the plan or sizing for `request`, or why there is none."""
     specification = decompress_value(request.specification, Specification)
@@ -169,8 +186,13 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
             return size_job(specification, request.cluster, request.allows_provisional)
         cluster = scale_cluster(request.cluster, request.speeds)
         planning = specification.planning
-        if request.running and (planning.is_searching or request.omitted_nodes):
+        if request.running and (
+            planning.is_searching or request.omitted_nodes or request.is_forecast
+        ):
             running = decompress_broadcast(request.running, Plan)
+            if request.is_forecast:
+                sent_bytes = request.sent_gradient_bytes
+                return forecast_step(specification.job, cluster, running, sent_bytes)
             if request.omitted_nodes:
                 return simulate_eviction(specification, cluster, running, request.omitted_nodes)
             return find_replacement(specification, cluster, running)

@@ -32,6 +32,7 @@ MAX_SEARCH_PROCESSES = 4
 # Beyond those, this many serve only users for whom no first plan is being searched.
 SPARE_SEARCH_PROCESSES = 3
 MAX_SIZING_PROCESSES = 2
+MAX_FORECAST_PROCESSES = 1
 # Sizings and first plans leave these to recoveries.
 MIN_REPAIR_PROCESSES = 3
 MAX_IDLE_PROCESSES = 5
@@ -130,19 +131,20 @@ class PlannerPool:
 
 
 class Planners:
-    """One pool for sizings, first plans and repairs, and one process for background searches.
+    """One process for background searches, and one pool for all other requests.
 
     Each kind of request has processes that the others cannot take, and so do further users.
     """
 
     def __init__(self) -> None:
         search_count = MAX_SEARCH_PROCESSES + SPARE_SEARCH_PROCESSES
-        size = search_count + MAX_SIZING_PROCESSES + MIN_REPAIR_PROCESSES
+        size = search_count + MAX_SIZING_PROCESSES + MAX_FORECAST_PROCESSES + MIN_REPAIR_PROCESSES
         self._foreground = PlannerPool(COMMAND, size)
         self._background = PlannerPool(COMMAND, 1, niceness=BACKGROUND_NICENESS)
         self._search_counts: Counter[str] = Counter()
         self._has_ended_search = asyncio.Event()
         self._sizing_slots = asyncio.Semaphore(MAX_SIZING_PROCESSES)
+        self._forecast_slots = asyncio.Semaphore(MAX_FORECAST_PROCESSES)
 
     async def start(self) -> None:
         """Start the process that answers the first request."""
@@ -150,6 +152,9 @@ class Planners:
 
     async def plan(self, request: PlanRequest) -> PlanOutline | PlanFailure:
         """Return the answer to `request`."""
+        if request.is_forecast:
+            async with self._forecast_slots:
+                return await self._foreground.plan(request)
         if request.previous is not None:
             return await self._repair_plan(request)
         if request.is_background:

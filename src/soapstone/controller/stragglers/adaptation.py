@@ -54,11 +54,13 @@ class SearchTrigger:
         names: Sequence[str],
         now: float,
         start_seconds: float,
+        is_mispredicted: bool = False,
     ) -> bool:
-        """Return whether to search now, because `speeds` differ from `searched`."""
+        """Return whether to search now, because `speeds` differ or the plan `is_mispredicted`."""
         seconds = max(MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS * start_seconds)
         seconds *= 2**self._doublings
-        if get_max_departure(searched, speeds, names) <= MIN_SEARCH_DEPARTURE:
+        has_departed = get_max_departure(searched, speeds, names) > MIN_SEARCH_DEPARTURE
+        if not (has_departed or is_mispredicted):
             if now - self._departed_at > 4 * seconds:
                 self._doublings = 0
             return False

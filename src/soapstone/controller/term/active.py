@@ -108,7 +108,7 @@ class ActiveController:
         self._outbox = Outbox(self._handle_unsent)
         self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
         self._tasks: set[asyncio.Task[None]] = set()
-        self._plan_tasks: dict[tuple[str, bool], asyncio.Task[None]] = {}
+        self._plan_tasks: dict[tuple[str, bool, bool], asyncio.Task[None]] = {}
         self._ended: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._has_event = asyncio.Event()
         self._has_advanced = asyncio.Event()
@@ -313,15 +313,14 @@ class ActiveController:
         self._start_task(self._access_archive(request))
 
     def request_plan(self, request: PlanRequest) -> None:
-        key = (request.job_id, request.is_background)
+        key = (request.job_id, request.is_background, request.is_forecast)
         if key in self._plan_tasks:
             self._plan_tasks[key].cancel()
         self._plan_tasks[key] = self._start_job_task(request.job_id, partial(self._plan, request))
 
     def cancel_plans(self, job_id: str) -> None:
-        for is_background in (False, True):
-            if (task := self._plan_tasks.pop((job_id, is_background), None)) is not None:
-                task.cancel()
+        for key in [key for key in self._plan_tasks if key[0] == job_id]:
+            self._plan_tasks.pop(key).cancel()
 
     def request_history(self, request: HistoryRequest) -> None:
         self._start_job_task(request.job_id, partial(self._read_history, request))

@@ -20,7 +20,10 @@ _TOTAL_COUNT = 5
 
 
 class ExchangeModel:
-    """Turns uses of parameter shards into one aggregate flow over all links that they cross."""
+    """Turns uses of parameter shards into one aggregate flow over all links that they cross.
+
+    `flushed_bytes` counts the gradients of all loads so far, before `Problem.gradient_size_ratio`.
+    """
 
     def __init__(self, problem: Problem, owners: Sequence[int], lowering: Lowering) -> None:
         self._graph = problem.graph
@@ -30,6 +33,8 @@ class ExchangeModel:
         self._routes = ExchangeRoutes(lowering)
         self._topology = lowering.strategy.gradient_exchange
         self._format = rates.get_gradient_format(self._routes.is_packed, problem.job.precision)
+        self._size_ratio = problem.gradient_size_ratio if self._routes.is_packed else 1.0
+        self.flushed_bytes = 0.0
         self._has_deltas = lowering.strategy.has_weight_deltas
         self._written_bytes_per_element = problem.written_bytes_per_element
         self._replayed_bytes_per_element = problem.replayed_bytes_per_element
@@ -191,8 +196,13 @@ class ExchangeModel:
 
     def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
         """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
+        members = set(nodes)
+        self.flushed_bytes += sum(t[1] * (len(nodes) - (p in members)) for p, t in totals.items())
         # Offer, credit and data are three messages, where a transfer has two.
-        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count, *_) in totals.items()}
+        transfers = {
+            peer: (self._size_ratio * size, 1.5 * count)
+            for peer, (_, size, count, *_) in totals.items()
+        }
         self._hardware.add_collective(usage, nodes, transfers, is_outbound=True)
         seconds = {
             peer: elements * self._format.element_seconds + count * rates.KERNEL_CALL_SECONDS

@@ -99,6 +99,15 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     )
 
 
+def count_gradient_bytes(problem: Problem, assembly: Assembly) -> float:
+    """Return the bytes of a step's flushes of resident accumulators, without a measured ratio."""
+    hardware = problem.hardware
+    exchange = ExchangeModel(problem, assembly.owners, assembly.lowering)
+    classes = Folding(hardware, assembly).classes
+    ResidentFlows(problem, assembly, ActivityGraph(len(hardware.resources)), exchange, classes)
+    return exchange.flushed_bytes
+
+
 def _add_owner_work(
     problem: Problem,
     assembly: Assembly,
