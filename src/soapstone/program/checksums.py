@@ -1,9 +1,9 @@
 """The last pass of lowering: checksums of each activation, from its write to its last read.
 
-A view's checksum is added to one of the template's sums after its write, and subtracted after its
-buffer's last read. Each micro-batch has its own sums, which are zero at its end unless a bit has
-flipped. If an instruction overwrites what it reads, the subtraction precedes it. A received view
-starts with its sender's checksum.
+A view's checksum is added to one of the template's sums after its write, and subtracted after the
+last read of any part of it. Each micro-batch has its own sums, which are zero at its end unless a
+bit has flipped. If an instruction overwrites what it reads, the subtraction precedes it. A received
+view starts with its sender's checksum.
 """
 
 from collections import defaultdict
@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from soapstone.graph.tensor import Region
 from soapstone.kernels.view_terms import ViewTerm
 from soapstone.program.instructions import (
     SENT_CHECKSUM_INDEX,
@@ -55,16 +56,18 @@ class _Emitter:
     def __init__(self, template: Template) -> None:
         self.row_indices: dict[int, int] = {}
         self._writers = template.checksum_writers
-        instructions = chain(*template.phases.values())
-        self._last_readers = {v.buffer: item for item in instructions for v in _list_reads(item)}
-        self._written: dict[Buffer, list[_Term]] = defaultdict(list)
+        self._reads: dict[Buffer, list[tuple[Region, Instruction]]] = defaultdict(list)
+        for instruction in chain(*template.phases.values()):
+            for buffer, region in _list_reads(instruction):
+                self._reads[buffer].append((region, instruction))
+        self._written: dict[Buffer, list[tuple[_Term, Instruction]]] = defaultdict(list)
 
     def add_checksums(self, instruction: Instruction) -> Instruction:
         before, after = self._list_read_terms(instruction)
         written = [
-            self._add_written_view(view, instruction)
+            self._add_written_view(view, instruction, last_reader)
             for view in _list_writes(instruction)
-            if view.buffer in self._last_readers
+            if (last_reader := self._find_last_reader(view))
         ]
         if type(instruction) is Wait and written:
             return replace(instruction, checksum_index=written[0].checksum_index)
@@ -86,19 +89,22 @@ class _Emitter:
         after: list[_Term] = []
         overwritten = _list_overwritten_buffers(instruction)
         for buffer in dict.fromkeys(view.buffer for view in _list_reads(instruction)):
-            additions = self._written[buffer]
-            subtractions = [term._replace(sign=-1) for term in additions]
-            is_last_read = self._last_readers[buffer] is instruction
+            written = self._written[buffer]
+            self._written[buffer] = remaining = [w for w in written if w[1] is not instruction]
             if buffer in overwritten:
-                before += subtractions
-                after += [] if is_last_read else additions
-            elif is_last_read:
-                after += subtractions
+                before += [term._replace(sign=-1) for term, _ in written]
+                after += [term for term, _ in remaining]
+            else:
+                after += [term._replace(sign=-1) for term, last in written if last is instruction]
         return before, after
 
-    def _add_written_view(self, view: View, writer: Instruction) -> _Term:
+    def _find_last_reader(self, view: View) -> Instruction | None:
+        reads = reversed(self._reads[view.buffer])
+        return next((reader for region, reader in reads if region.intersect(view.region)), None)
+
+    def _add_written_view(self, view: View, writer: Instruction, last_reader: Instruction) -> _Term:
         term = _Term(view, len(self._writers), 1)
-        self._written[view.buffer].append(term)
+        self._written[view.buffer].append((term, last_reader))
         self._writers.append(writer)
         return term
 
