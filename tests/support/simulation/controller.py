@@ -142,6 +142,10 @@ class SimulatedController(Process):
         )
 
     def request_plan(self, request):
+        machine = self.coordinator.jobs[request.job_id]
+        if machine.record.plan_id and not machine.specification.planning.plan:
+            is_awaited_search = request.previous is None and not request.is_background
+            require(not is_awaited_search, f"job {request.job_id} has a plan, but awaits a search")
         result = training.plan_job(request, self.queue.random)
         self.schedule(
             self._world.plan_seconds + self.queue.draw_delay(0.1),

@@ -1,4 +1,8 @@
-"""Decides when a job needs a new plan, and whether by repair or by search."""
+"""Decides when a job needs a new plan, and whether by repair or by search.
+
+A job that has had a plan waits only for a repair of it, and searches run beside its workers. The
+planner itself searches if no repair fits.
+"""
 
 from collections import deque
 from collections.abc import Sequence
@@ -32,6 +36,8 @@ from soapstone.spec.plan import Plan
 MAX_PLANNER_FAILURES = 3
 LONG_STEP_STARTS = 2
 RECENT_STEP_COUNT = 3
+# A slow repair starts again once the node count has risen by this factor.
+MAX_OFFER_GROWTH = 1.05
 # Nodes join the running stages if they add this part of their share of the speed.
 MIN_ADDED_NODE_EFFICIENCY = 0.25
 # A search that weighed this many losses a step is repeated once their rate has fallen this much.
@@ -121,28 +127,25 @@ class PlanSelector:
     ) -> PlanOutline | PlanFailure | None:
         """Return a plan for `cluster` or why there is none, or None while it is being planned.
 
-        If `is_urgent`, new nodes are left to a later background search. A `given_plan` needs all
-        of its nodes only until it has run.
+        If `is_urgent`, new nodes are left to a background request. A `given_plan` needs all of its
+        nodes only until it has run.
         """
         offer = build_offer(cluster)
-        current = self._get_valid_plan()
+        valid = self._get_valid_plan()
         failure = self._find_failure(cluster)
-        if current is not None and not (is_urgent or failure or offer <= current.offer):
-            current = None
-        if (
-            current is not None
-            and _can_run(current, offer)
-            and (failure or not self._is_repair_due)
-        ):
-            self._awaited.pop(False, None)  # Its result would replace the plan of the workers.
-            return current.outline
+        if valid is not None and _can_run(valid, offer):
+            takes_new_nodes = not (is_urgent or offer <= valid.offer)
+            if failure or not (takes_new_nodes or self._is_repair_due):
+                self._awaited.pop(False, None)  # Its result would replace the plan of the workers.
+                return valid.outline
         if failure is not None:
             return failure
+        previous = self.current
         given_plan_hash = self._hash_given_plan(given_plan)
-        if given_plan_hash and self.current and self.current.may_derive_from(given_plan_hash):
-            current = self.current
+        if given_plan_hash and previous and not previous.may_derive_from(given_plan_hash):
+            previous = valid
         self._abandon_stale_repair(offer)
-        self._request_plan(cluster, current.outline.plan if current else None, False)
+        self._request_plan(cluster, previous.outline.plan if previous else None, False)
         return None
 
     def handle_exceeded_memory(self, names: Sequence[str]) -> None:
@@ -460,10 +463,16 @@ class PlanSelector:
         writer.update(plan_id=writer.add_blob(compress_value(plan)))
 
     def _abandon_stale_repair(self, offer: Offer) -> None:
-        """Drop a slow repair that may use lost nodes. A first search can still be repaired."""
+        """Drop a slow repair that may use lost nodes, or that lacks many nodes of `offer`.
+
+        On too few nodes it may have become a search. A first search can still be repaired.
+        """
         request = self._awaited.get(False)
         context = self._context
-        if request is None or request.previous is None or build_offer(request.cluster) <= offer:
+        if request is None or request.previous is None:
+            return
+        requested = build_offer(request.cluster)
+        if requested <= offer and len(offer) <= MAX_OFFER_GROWTH * len(requested):
             return
         if context.environment.get_time() - self._requested_at > context.timeouts.retry_seconds:
             del self._awaited[False]
