@@ -51,6 +51,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [search-challenge](search-challenge.md) | Hand plans that beat the search, a faster estimator, the descent over shapes and the shared head |
 | [slots](slots.md) | Slots, lanes and the order between a node's stages; simulating a sample of the replicas |
 | [search-time](search-time.md) | Faster lowering and sizing, plans for scarce memory, the bias of sampled steps, and why some targets stay missed |
+| [first-start](first-start.md) | From a submission to the first task: a provisional sizing, a preliminary plan, and what a shorter search costs |
 | [first-search](first-search.md) | The tiers of the earlier search, near-ties, and the repair of a plan after a loss |
 | [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |
 | [relays](relays.md) | Weights and gradients through hosts and racks, packed or as bfloat16 |

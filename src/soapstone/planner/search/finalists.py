@@ -39,7 +39,7 @@ _MAX_COST_RATIO = 1.3
 
 _MIN_PROGRESS = 0.01
 _MAX_STALLED_ESTIMATE_SECONDS = 2.0
-_MAX_STALLED_SECONDS = 15.0
+_MAX_STALLED_SECONDS = 10.0
 """A quick search's first estimates, and the search, end after so long without `_MIN_PROGRESS`."""
 
 _MAX_FAILURE_COUNT = 6
