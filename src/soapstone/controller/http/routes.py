@@ -253,12 +253,13 @@ async def get_plan(active: ActiveController, request: web.Request) -> Plan | Non
 
 async def get_timeline(active: ActiveController, request: web.Request) -> api.MeasuredStep | None:
     """Return the last `MeasuredStep`, or null."""
-    if (traced := (await find_served_job(active, request)).plans.traced) is None:
+    plans = (await find_served_job(active, request)).plans
+    if (traced := plans.traced) is None:
         return None
     plan = await asyncio.to_thread(decompress_broadcast, traced.plan.outline.plan, Plan)
     spans = [traced.step.reports[name].work.spans for name in plan.nodes]
     cluster = scale_cluster(traced.cluster, traced.plan.speeds)
-    calibrated = scale_cluster(traced.cluster, traced.speeds)
+    calibrated = plans.forecast.correct_cluster(scale_cluster(traced.cluster, traced.speeds))
     waits = [traced.step.reports[name].work.wait_spans for name in plan.nodes]
     return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated, waits)
 

@@ -75,6 +75,7 @@ class Committer:
                 run.outline.step_seconds,
                 job.precision,
                 run.delays,
+                self._plans.forecast.get_step_seconds(run.outline),
             )
         self._replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
         run.record_peak_memory()

@@ -12,6 +12,7 @@ from statistics import median_low
 import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
+from soapstone.controller.job.forecast import StepForecast, TracedStep
 from soapstone.controller.job.growth import GrowthSelector
 from soapstone.controller.job.loss_rate import LossRate
 from soapstone.controller.job.run import Run, StoredStep
@@ -45,15 +46,6 @@ MIN_WEIGHED_LOSS_COUNT = 0.1
 LOSS_RATE_DECLINE = 4
 # The whole search replaces a preliminary plan for this gain, which exceeds a simulation's noise.
 MIN_PRELIMINARY_GAIN = 0.02
-
-
-class TracedStep(msgspec.Struct, frozen=True):
-    """A step whose reports have spans, its plan, and that plan's nodes: profiles and `speeds`."""
-
-    step: StoredStep
-    plan: StoredPlan
-    cluster: Cluster
-    speeds: Speeds
 
 
 def build_offer(cluster: Cluster) -> Offer:
@@ -97,6 +89,7 @@ class PlanSelector:
         self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         self._sampled_run: Run | None = None
         self.traced: TracedStep | None = None
+        self.forecast = StepForecast(context)
 
     @cached_property
     def current(self) -> StoredPlan | None:
@@ -224,6 +217,7 @@ class PlanSelector:
             nodes = cluster.select_nodes([membership.known[name] for name in workers])
             speeds = tracker.apply_calibration(tracker.get_recent(workers), workers)
             self.traced = TracedStep(step, self.current, nodes, speeds)
+            self.forecast.request_correction(self.traced)
         if sampler.seconds < MIN_SAMPLE_SECONDS:
             return
         self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
@@ -235,7 +229,12 @@ class PlanSelector:
         if may_search and (
             has_fewer_losses
             or self._search_trigger.check_departure(
-                self._searched_speeds, self._get_speeds(names), names, now, run.start_seconds
+                self._searched_speeds,
+                self._get_speeds(names),
+                names,
+                now,
+                run.start_seconds,
+                self.forecast.is_mispredicted(run.outline),
             )
         ):
             self._request_plan(cluster, None, True)
@@ -261,6 +260,7 @@ class PlanSelector:
 
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Take the planner's `result`."""
+        self.forecast.handle_answer(request, result)
         if self._awaited.get(request.is_background) is not request:
             return
         del self._awaited[request.is_background]
@@ -497,11 +497,13 @@ class PlanSelector:
         loss_rate = self._compute_loss_rate()
         if previous is None:
             self._searched_loss_rate = loss_rate
+            if self.current is not None:
+                self.forecast.record_search(self.current.outline)
         cluster = msgspec.structs.replace(cluster, losses_per_second=loss_rate)
         request = PlanRequest(
             job_id=self._context.job_id,
             specification=writer.blobs[specification_id],
-            cluster=add_store_memory(self._context, cluster),
+            cluster=add_store_memory(self._context, self.forecast.correct_cluster(cluster)),
             previous=previous,
             is_background=is_background,
             speeds=speeds,
