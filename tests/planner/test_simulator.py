@@ -55,7 +55,7 @@ def test_a_replica_without_micro_batches_still_receives_its_weights():
 def test_pipeline_traffic_is_the_activations_that_cross_the_cut():
     simulated = find_plan(describe_job(checkpoint=FULL_STATE), describe_cluster(2), "pipeline")
     cut = len(simulated.plan.strategy.stages[0].splits)
-    activation_bytes = 24 * 256 * simulated.problem.structure.live_bytes[cut]
+    activation_bytes = 24 * 256 * simulated.problem.structure.packed_bytes[cut]
     expected = activation_bytes + 12 * simulated.assembly.owned_elements[0]
     assert get_link_bytes(simulated, "NIC out", "host0", 10) == pytest.approx(expected)
 

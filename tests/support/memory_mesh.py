@@ -5,6 +5,8 @@ import threading
 from collections import defaultdict, deque
 from functools import partial
 
+from soapstone.transport.packing import PackedPayload
+
 
 class MemoryNetwork:
     """Connects `node_count` meshes. Only the order within each (sender, receiver, lane) is kept.
@@ -48,7 +50,9 @@ class MemoryNetwork:
             handler = self._handlers[receiver]
         self._before_delivery()
         try:
-            if data := memoryview(b"".join(payload)):
+            if isinstance(payload, PackedPayload):
+                _move_packed(payload, handler.get_buffers(sender, header, len(payload.data)))
+            elif data := memoryview(b"".join(payload)):
                 for buffer in handler.get_buffers(sender, header, len(data)):
                     buffer[:] = data[: len(buffer)]
                     data = data[len(buffer) :]
@@ -92,6 +96,13 @@ class MemoryNetwork:
                 self._condition.wait_for(
                     lambda: self._is_stopped.is_set() or self._list_deliverable_queues()
                 )
+
+
+def _move_packed(source, target):
+    packed = memoryview(bytearray(len(source.data)))
+    byte_count = source.codec.pack(packed, source.data)
+    target.data[-byte_count:] = packed[:byte_count]
+    target.codec.unpack(target.data, byte_count)
 
 
 class _MemoryMesh:

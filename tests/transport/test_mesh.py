@@ -158,7 +158,8 @@ def test_other_secret_or_label_is_rejected(start_mesh, secret, label):
 def encode_tagged_frame(connection, header, payload):
     encryptor = connection.ciphers.outgoing
     frame = encryptor.encrypt_frame(add_prefix(header, [payload]))
-    ciphertext = b"".join(encryptor.encrypt_payload([memoryview(payload)], len(payload)))
+    ciphertext = bytearray(len(payload))
+    encryptor.encrypt_payload_into([memoryview(payload)], memoryview(ciphertext))
     return frame + ciphertext + encryptor.finish_payload()
 
 

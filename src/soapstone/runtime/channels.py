@@ -10,17 +10,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.failpoints import reach_failpoint
+from soapstone.graph.encoding import BFLOAT16, FLOAT32
 from soapstone.graph.operator import Matrix
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.peers import ActivationCredit, ActivationData, ChannelKey, Peers
+from soapstone.transport.mesh import Payload
+from soapstone.transport.packing import PackedPayload
 
 Callback = Callable[[], None] | None
+
+MIN_PACKED_BYTES = 32 << 10
+"""For fewer bytes, the two kernel calls cost more than packing saves."""
 
 
 class _Send(NamedTuple):
     source: NDArray[np.uint8]
     checksum: int
     post_time: float
+    item_bytes: int | None
     on_sent: Callback
 
 
@@ -47,12 +54,27 @@ class Channels:
         self._receives: dict[ChannelKey, _Receive] = {}
         self._received_checksums: dict[ChannelKey, int] = {}
         self._credits: dict[ChannelKey, int] = {}  # The node that each credit is from.
+        self._codecs = {
+            size: peers.create_float_codec(ActivationData, size)
+            for size in (BFLOAT16.dtype.itemsize, FLOAT32.dtype.itemsize)
+        }
         peers.register(ActivationCredit, self._handle_credit)
         peers.register(ActivationData, self._handle_data, self._get_buffers)
 
-    def post_send(self, key: ChannelKey, source: Matrix, checksum: int, on_sent: Callback) -> None:
+    def post_send(
+        self,
+        key: ChannelKey,
+        source: Matrix,
+        checksum: int,
+        on_sent: Callback,
+        may_pack: bool = False,
+    ) -> None:
         """Start sending the contiguous `source`, which must not change while `is_sending`."""
-        self._sends[key] = _Send(_get_bytes(source), checksum, time.monotonic(), on_sent)
+        is_packed = may_pack and source.nbytes >= MIN_PACKED_BYTES
+        item_bytes = source.itemsize if is_packed and source.itemsize in self._codecs else None
+        self._sends[key] = _Send(
+            _get_bytes(source), checksum, time.monotonic(), item_bytes, on_sent
+        )
         self._start_transfer(key)
 
     def post_receive(
@@ -85,15 +107,20 @@ class Channels:
         if key not in self._credits or key not in self._sends:
             return
         peer = self._credits.pop(key)
-        source, checksum, post_time, _ = self._sends[key]
+        source, checksum, post_time, item_bytes, _ = self._sends[key]
         if peer == self._peers.node:
             self._receives[key].target[: len(source)] = source
             self._finish_send(key)
             self._finish_receive(key, checksum)
         else:
-            message = ActivationData(key, checksum, time.monotonic() - post_time)
-            payload = [source.data] if len(source) else []
+            message = ActivationData(key, checksum, time.monotonic() - post_time, item_bytes)
+            payload = self._build_payload(message, source) if len(source) else []
             self._peers.send(peer, message, payload, partial(self._finish_send, key))
+
+    def _build_payload(self, message: ActivationData, array: NDArray[np.uint8]) -> Payload:
+        if message.item_bytes is None:
+            return [array.data]
+        return PackedPayload(array.data, self._codecs[message.item_bytes])
 
     def _finish_send(self, key: ChannelKey) -> None:
         with self._monitor.lock:
@@ -101,11 +128,11 @@ class Channels:
                 on_sent()
             self._monitor.notify()
 
-    def _get_buffers(self, message: ActivationData, size_bytes: int) -> list[memoryview]:
+    def _get_buffers(self, message: ActivationData, size_bytes: int) -> Payload:
         receive = self._receives[message.key]
         receive.size_bytes = size_bytes
         receive.first_byte_time = time.monotonic()
-        return [receive.target[:size_bytes].data]
+        return self._build_payload(message, receive.target[:size_bytes])
 
     def _handle_data(self, _: int, message: ActivationData) -> None:
         receive = self._receives[message.key]

@@ -1,16 +1,19 @@
 """Typed messages between the workers of one job, dispatched by type."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from functools import partial
 from typing import Any, ClassVar, TypeVar
 
 import msgspec
 from numpy.typing import NDArray
 
+from soapstone.kernels.floats import pack_floats, unpack_floats
 from soapstone.program.policy.messages import Command, PolicyMessage
 from soapstone.runtime.monitor import Monitor
 from soapstone.spec.errors import CorruptionError
 from soapstone.transport.frames import ChecksumError
-from soapstone.transport.mesh import Mesh, MeshHandler
+from soapstone.transport.mesh import Mesh, MeshHandler, Payload
+from soapstone.transport.packing import Codec, PackedPayload
 
 ChannelKey = tuple[int, int, int]
 """The batch's sequence number, the micro-batch and the channel of an activation transfer."""
@@ -32,12 +35,14 @@ class ActivationCredit(_Message):
 class ActivationData(_Message):
     """The payload of `key`, and the `checksum` that it had in the sender's memory.
 
-    The sender had it ready for `held_seconds` before the credit came.
+    The sender had it ready for `held_seconds` before the credit came. With `item_bytes`, the
+    payload travels packed, as floats of that size.
     """
 
     key: ChannelKey
     checksum: int
     held_seconds: float = 0.0
+    item_bytes: int | None = None
 
 
 class Multipliers(msgspec.Struct, array_like=True, gc=False):
@@ -233,13 +238,13 @@ class Peers:
         self.node = node
         self._monitor = monitor
         self._handlers: dict[type, Callable[[int, Any], None]] = {}
-        self._buffer_getters: dict[type, Callable[[Any, int], Sequence[memoryview]]] = {}
+        self._buffer_getters: dict[type, Callable[[Any, int], Payload]] = {}
 
     def register(
         self,
         message_type: type[_M],
         handle: Callable[[int, _M], None],
-        get_buffers: Callable[[_M, int], Sequence[memoryview]] | None = None,
+        get_buffers: Callable[[_M, int], Payload] | None = None,
     ) -> None:
         """Call `handle(peer, message)` under the monitor's lock for each message of a type.
 
@@ -258,19 +263,29 @@ class Peers:
         self,
         peer: int,
         message: Message,
-        payload: Sequence[memoryview] = (),
+        payload: Payload = (),
         on_sent: Callable[[], None] | None = None,
     ) -> None:
         """Queue `message` for another node. `payload` must not change until `on_sent`."""
-        if payload:
+        if payload and not isinstance(payload, PackedPayload):
             self._monitor.sent_bytes[type(message).__name__] += sum(map(len, payload))
         self._mesh.send(peer, message.lane, msgspec.msgpack.encode(message), payload, on_sent)
+
+    def create_float_codec(self, message_type: type[Message], item_bytes: int) -> Codec:
+        """Return the codec for floats of `item_bytes`. Its output counts for `message_type`."""
+
+        def pack_values(packed: memoryview, values: memoryview) -> int:
+            byte_count = pack_floats(packed, values, item_bytes)
+            self._monitor.sent_bytes[message_type.__name__] += byte_count
+            return byte_count
+
+        return Codec(pack_values, partial(unpack_floats, item_bytes=item_bytes))
 
     def close(self) -> None:
         """Close all connections."""
         self._mesh.close()
 
-    def get_buffers(self, peer: int, header: bytes, payload_bytes: int) -> Sequence[memoryview]:
+    def get_buffers(self, peer: int, header: bytes, payload_bytes: int) -> Payload:
         """Return the reserved destination of a payload."""
         message = _DECODER.decode(header)
         return self._buffer_getters[type(message)](message, payload_bytes)

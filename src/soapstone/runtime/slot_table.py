@@ -135,12 +135,16 @@ class SlotTable:
                 self.flushes.close_stage(stage)
 
     def post_send(self, slot: Slot, send: Send, source: Matrix, checksum: int) -> None:
-        """Start `send`. One to another stage holds `slot` until it has ended."""
+        """Start `send`. One to another stage holds `slot` until it has ended, and is packed.
+
+        Ranks wait for each other's transfers, which packing would slow on a fast link.
+        """
         on_sent = None
-        if send.peer.stage != slot.stage:
+        if is_between_stages := send.peer.stage != slot.stage:
             slot.held_count += 1
             on_sent = partial(self._release_holds, [slot])
-        self._channels.post_send(self.get_channel_key(slot, send), source, checksum, on_sent)
+        key = self.get_channel_key(slot, send)
+        self._channels.post_send(key, source, checksum, on_sent, may_pack=is_between_stages)
 
     def end_piece(self, slots: Sequence[Slot], end: PieceEnd) -> None:
         """Record the `end` of a piece of `slots`. The leader then chooses the lane's next one."""

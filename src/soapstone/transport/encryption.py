@@ -39,7 +39,7 @@ class Encryptor:
     """Encrypts the outgoing records of one connection. It is not thread-safe."""
 
     def __init__(self, key: bytes) -> None:
-        self._key = key
+        self._algorithm = algorithms.AES(key)
         self._cipher = AESGCM(key)
         self._nonces = _iterate_nonces()
         self._context: AEADEncryptionContext | None = None
@@ -53,19 +53,13 @@ class Encryptor:
             parts.append(self._cipher.encrypt(next(self._nonces), part, None))
         return b"".join(parts)
 
-    def encrypt_payload(self, buffers: list[memoryview], max_bytes: int) -> list[bytes]:
-        """Return the ciphertext of up to `max_bytes` of `buffers`, and remove those from it."""
-        context = self._open_payload()
-        parts = [context.update(view) for view in _take_views(buffers, max_bytes)]
-        self.payload_bytes += sum(map(len, parts))
-        return parts
-
     def encrypt_payload_into(self, buffers: list[memoryview], output: memoryview) -> int:
         """Return how many bytes of `buffers` were encrypted into `output`, and removed from it."""
-        context = self._open_payload()
+        if self._context is None:
+            self._context = _create_cipher(self._algorithm, next(self._nonces)).encryptor()
         offset = 0
         for view in _take_views(buffers, len(output)):
-            offset += context.update_into(view, output[offset:])
+            offset += self._context.update_into(view, output[offset:])
         self.payload_bytes += offset
         return offset
 
@@ -79,17 +73,12 @@ class Encryptor:
         context.finalize()
         return context.tag
 
-    def _open_payload(self) -> AEADEncryptionContext:
-        if self._context is None:
-            self._context = _create_cipher(self._key, next(self._nonces)).encryptor()
-        return self._context
-
 
 class Decryptor:
     """Decrypts the incoming records of one connection. It is not thread-safe."""
 
     def __init__(self, key: bytes) -> None:
-        self._key = key
+        self._algorithm = algorithms.AES(key)
         self._cipher = AESGCM(key)
         self._nonces = _iterate_nonces()
         self._context: AEADDecryptionContext | None = None
@@ -105,7 +94,7 @@ class Decryptor:
     def decrypt_payload(self, data: memoryview, buffers: list[memoryview]) -> int:
         """Return how many bytes of `data` were decrypted into `buffers`, and removed from it."""
         if self._context is None:
-            self._context = _create_cipher(self._key, next(self._nonces)).decryptor()
+            self._context = _create_cipher(self._algorithm, next(self._nonces)).decryptor()
         offset = 0
         for view in _take_views(buffers, len(data)):
             offset += self._context.update_into(data[offset : offset + len(view)], view)
@@ -135,8 +124,8 @@ def _iterate_nonces() -> Iterator[bytes]:
     return (number.to_bytes(_NONCE_BYTES, "little") for number in count())
 
 
-def _create_cipher(key: bytes, nonce: bytes) -> Cipher[modes.GCM]:
-    return Cipher(algorithms.AES(key), modes.GCM(nonce))
+def _create_cipher(algorithm: algorithms.AES, nonce: bytes) -> Cipher[modes.GCM]:
+    return Cipher(algorithm, modes.GCM(nonce))
 
 
 def _take_views(buffers: list[memoryview], max_bytes: int) -> list[memoryview]:

@@ -103,6 +103,8 @@ def advance_buffers(buffers: list[memoryview], byte_count: int) -> None:
 
 
 def _hash_buffers(buffers: Sequence[Bytes]) -> int:
+    if len(buffers) <= 1:
+        return xxhash.xxh3_64_intdigest(buffers[0] if buffers else b"")
     hasher = xxhash.xxh3_64()
     for buffer in buffers:
         hasher.update(buffer)

@@ -20,13 +20,18 @@ from soapstone.transport.streams import (
     InboundStream,
     MeshHandler,
     OutboundStream,
+    Payload,
+    allocate_shared_buffers,
 )
 
-__all__ = ["Mesh", "MeshHandler"]
+__all__ = ["Mesh", "MeshHandler", "Payload"]
 
 _EXPIRY_INTERVAL_SECONDS = 5.0
 _SHARED_CIPHERTEXT_BYTES = 2 << 20
-"""Divided among the streams that wait to write, since each keeps what its socket refuses."""
+"""Divided among the blocked streams, since each keeps what its socket refuses."""
+
+_PIECES_PER_TURN = 4
+"""A stream moves this many pieces before the next poll, which costs as much as a tenth of one."""
 
 Stream = InboundStream | OutboundStream
 
@@ -61,9 +66,10 @@ class Mesh:
         self._outbound: dict[tuple[int, int], OutboundStream] = {}
         self._streams: dict[int, Stream] = {}
         self._waiting_for_write: set[OutboundStream] = set()
+        self._blocked: set[OutboundStream] = set()
         self._pending: deque[OutboundStream] = deque()
         self._failed_peers: set[int] = set()
-        self._read_buffer = memoryview(bytearray(PIECE_BYTES))
+        self._buffers = allocate_shared_buffers()
         self._is_closed = False
         self.progress_count = 0
         self.receive_meter = ReceiveMeter()
@@ -81,7 +87,7 @@ class Mesh:
         peer: int,
         lane: int,
         header: bytes,
-        payload: Sequence[memoryview] = (),
+        payload: Payload = (),
         on_sent: Callable[[], None] | None = None,
     ) -> None:
         """Queue a message, from any thread, without blocking. Each (peer, lane) is FIFO.
@@ -101,7 +107,7 @@ class Mesh:
                 return
             if stream.is_authenticated and not (is_io_thread or payload or on_sent):
                 with suppress(OSError):  # The I/O thread repeats the call and reports the error.
-                    stream.write()
+                    stream.write(None)
                 if not stream.has_queued_bytes:
                     return
         self._pending.append(stream)
@@ -141,7 +147,7 @@ class Mesh:
             resource.close()
 
     def _serve_events(self, events: list[tuple[int, int]]) -> None:
-        """Make at most one read and one write for each ready stream, lane 0 first."""
+        """Make a few reads or writes for each ready stream, lane 0 first."""
         ready: list[list[tuple[Stream, bool]]] = [[] for _ in range(LANE_COUNT)]
         for descriptor, mask in events:
             if stream := self._streams.get(descriptor):
@@ -163,14 +169,21 @@ class Mesh:
             if isinstance(stream, OutboundStream):
                 self._serve_outbound(stream, is_readable)
             else:
-                stream.read(self._read_buffer)
-                self.progress_count += stream.peer is not None
+                self._serve_inbound(stream)
         except BlockingIOError:
             pass
         except Exception as error:
             self._close_stream(stream)
             if stream.peer is not None:
                 self._report_error(stream.peer, error)
+
+    def _serve_inbound(self, stream: InboundStream) -> None:
+        buffer = self._buffers.ciphertext
+        for _ in range(_PIECES_PER_TURN):
+            byte_count = stream.read(buffer)
+            self.progress_count += stream.peer is not None
+            if byte_count < len(buffer) or self._is_closed:
+                return
 
     def _serve_outbound(self, stream: OutboundStream, is_readable: bool) -> None:
         with stream.lock:
@@ -181,16 +194,25 @@ class Mesh:
             with suppress(BlockingIOError):
                 if is_readable:
                     stream.read()
-                if stream.needs_write:
-                    stream_count = max(1, len(self._waiting_for_write))
-                    stream.write(min(PIECE_BYTES, _SHARED_CIPHERTEXT_BYTES // stream_count))
+                self._write_pieces(stream)
             self._update_write_interest(stream)
             callbacks = stream.pop_callbacks()
         for callback in callbacks:
             callback()
 
+    def _write_pieces(self, stream: OutboundStream) -> None:
+        max_bytes = min(PIECE_BYTES, _SHARED_CIPHERTEXT_BYTES // (1 + len(self._blocked)))
+        for _ in range(_PIECES_PER_TURN):
+            if not stream.needs_write:
+                return
+            stream.write(self._buffers, max_bytes)
+            if stream.is_blocked:
+                return
+
     def _update_write_interest(self, stream: OutboundStream) -> None:
         assert stream.socket is not None
+        if stream.is_blocked != (stream in self._blocked):
+            self._blocked ^= {stream}
         if stream.needs_write != (stream in self._waiting_for_write):
             self._waiting_for_write ^= {stream}
             write_mask = select.EPOLLOUT if stream.needs_write else 0
@@ -231,6 +253,7 @@ class Mesh:
         if isinstance(stream, OutboundStream):
             with stream.lock:
                 stream.is_closed = True
+            self._blocked.discard(stream)
         if stream.socket is not None:
             if self._streams.pop(stream.socket.fileno(), None):
                 self._poller.unregister(stream.socket)

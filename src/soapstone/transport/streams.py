@@ -11,25 +11,51 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import configure_socket
 from soapstone.transport.encryption import MAX_RECORD_BYTES, PIECE_BYTES, TAG_BYTES, Decryptor
 from soapstone.transport.frames import MAX_IO_VECTORS, FrameError, advance_buffers, cast_to_bytes
+from soapstone.transport.packing import (
+    SEGMENT_ALIGNMENT,
+    Codec,
+    PackedPayload,
+    SegmentReader,
+    pack_segment,
+)
 from soapstone.transport.receive_meter import ReceiveMeter
 
 LANE_COUNT = 2
 MAX_HEADER_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = MAX_RECORD_BYTES
 
+Payload = Sequence[memoryview] | PackedPayload
+"""Contiguous buffers, or one that travels packed."""
+
+_NO_BYTES = memoryview(b"")
+_BUFFER_BYTES = PIECE_BYTES + 2 * SEGMENT_ALIGNMENT
+"""A piece, and room for a segment that was rounded up and its header."""
+
+
+class SharedBuffers(NamedTuple):
+    """The temporary memory that all streams of one I/O thread use in turn."""
+
+    ciphertext: memoryview
+    plaintext: memoryview
+
+
+def allocate_shared_buffers() -> SharedBuffers:
+    """Return buffers for pieces of up to `PIECE_BYTES`."""
+    return SharedBuffers(memoryview(bytearray(_BUFFER_BYTES)), memoryview(bytearray(_BUFFER_BYTES)))
+
 
 class MeshHandler(Protocol):
     """Receives a mesh's events, on its I/O thread. Its methods must not block."""
 
-    def get_buffers(self, peer: int, header: bytes, payload_bytes: int) -> Sequence[memoryview]:
-        """Return contiguous buffers that total `payload_bytes`, which is not 0."""
+    def get_buffers(self, peer: int, header: bytes, payload_bytes: int) -> Payload:
+        """Return buffers that total `payload_bytes`, which is not 0, with the sender's codec."""
 
     def handle_message(self, peer: int, header: bytes) -> None:
         """Process a message whose payload has arrived."""
@@ -44,6 +70,7 @@ class _QueuedMessage:
 
     frame: bytes
     payload: list[memoryview]
+    codec: Codec | None
     on_sent: Callable[[], None] | None
 
 
@@ -61,7 +88,7 @@ class OutboundStream:
         self._is_hello_sent = False
         self._challenge = b""
         self._messages: deque[_QueuedMessage] = deque()
-        self._ciphertext: list[memoryview] = []  # What the socket has not accepted yet.
+        self._ciphertext = _NO_BYTES  # What the socket has not accepted yet.
         self._callbacks: list[Callable[[], None]] = []  # Of the messages that end in `_ciphertext`.
 
     @property
@@ -74,24 +101,35 @@ class OutboundStream:
         """Whether `write` has work to do as soon as the socket is writable."""
         return self.has_queued_bytes if self.is_authenticated else not self._is_hello_sent
 
-    def enqueue(
-        self, header: bytes, payload: Sequence[memoryview], on_sent: Callable[[], None] | None
-    ) -> None:
-        """Append one message to the queue."""
-        views = cast_to_bytes(payload) if payload else []
-        self._messages.append(_QueuedMessage(frames.add_prefix(header, views), views, on_sent))
+    @property
+    def is_blocked(self) -> bool:
+        """Whether the socket has refused ciphertext, which the stream must keep."""
+        return bool(self._ciphertext)
 
-    def write(self, max_bytes: int = PIECE_BYTES) -> None:
-        """Make one system call that sends the hello, or about `max_bytes` of queued messages."""
+    def enqueue(self, header: bytes, payload: Payload, on_sent: Callable[[], None] | None) -> None:
+        """Append one message to the queue."""
+        views, codec = _split_payload(payload)
+        frame = frames.add_prefix(header, views)
+        self._messages.append(_QueuedMessage(frame, views, codec, on_sent))
+
+    def write(self, buffers: SharedBuffers | None, max_bytes: int = PIECE_BYTES) -> None:
+        """Make one system call that sends the hello, or about `max_bytes` of queued messages.
+
+        Only messages with a payload need `buffers`.
+        """
         assert self.socket is not None
-        if self.is_authenticated:
-            if not self._ciphertext:
-                self._encrypt_messages(max_bytes)
-            byte_count = self.socket.sendmsg(self._ciphertext[:MAX_IO_VECTORS])
-            advance_buffers(self._ciphertext, byte_count)
-        else:
+        if not self.is_authenticated:
             self.socket.send(self._client.hello)  # Fits in the empty socket buffer.
             self._is_hello_sent = True
+        elif self._ciphertext:
+            self._ciphertext = self._ciphertext[self.socket.send(self._ciphertext) :] or _NO_BYTES
+        else:
+            parts = self._encrypt_messages(buffers, max_bytes)
+            try:
+                advance_buffers(parts, self.socket.sendmsg(parts[:MAX_IO_VECTORS]))
+            finally:
+                if parts:  # The next stream overwrites `buffers`.
+                    self._ciphertext = memoryview(b"".join(parts))
 
     def read(self) -> None:
         """Continue the handshake. After it, a readable socket is a closed one."""
@@ -113,21 +151,37 @@ class OutboundStream:
         self._callbacks = []
         return callbacks
 
-    def _encrypt_messages(self, max_bytes: int) -> None:
+    def _encrypt_messages(self, buffers: SharedBuffers | None, max_bytes: int) -> list[memoryview]:
         encryptor = self._client.ciphers.outgoing
-        while self._messages and max_bytes > 0:
+        parts = []
+        offset = 0
+        while self._messages and offset < max_bytes:
             message = self._messages[0]
-            parts = [encryptor.encrypt_frame(message.frame)] if message.frame else []
-            message.frame = b""
+            if message.frame:
+                parts.append(memoryview(encryptor.encrypt_frame(message.frame)))
+                message.frame = b""
+                max_bytes -= len(parts[-1])
             if message.payload:
-                parts += encryptor.encrypt_payload(message.payload, max_bytes)
-            if not message.payload:
-                parts.append(encryptor.finish_payload())
-                self._messages.popleft()
-                if message.on_sent is not None:
-                    self._callbacks.append(message.on_sent)
-            self._ciphertext += [memoryview(part) for part in parts if part]
-            max_bytes -= sum(map(len, parts))
+                assert buffers is not None
+                output = buffers.ciphertext[offset:]
+                byte_count = max(1, max_bytes - offset)
+                if message.codec is None:
+                    size = encryptor.encrypt_payload_into(message.payload, output[:byte_count])
+                else:
+                    byte_count += -byte_count % SEGMENT_ALIGNMENT
+                    source = PackedPayload(message.payload[0][:byte_count], message.codec)
+                    segment = pack_segment(source, buffers.plaintext)
+                    advance_buffers(message.payload, len(source.data))
+                    size = encryptor.encrypt_payload_into([segment], output)
+                parts.append(output[:size])
+                offset += size
+                if message.payload:
+                    break
+                parts.append(memoryview(encryptor.finish_payload()))
+            self._messages.popleft()
+            if message.on_sent is not None:
+                self._callbacks.append(message.on_sent)
+        return parts
 
 
 class InboundStream:
@@ -158,15 +212,20 @@ class InboundStream:
         self._header = b""
         self._payload: list[memoryview] = []
         self._buffers: list[memoryview] = []  # What has not arrived of `_payload`.
+        self._segments: SegmentReader | None = None
         self._expect_part(handshake.HELLO_BYTES, self._parse_hello)
 
     def is_handshake_expired(self, now: float) -> bool:
         """Return whether the peer has failed to authenticate by the monotonic time `now`."""
         return self.peer is None and now > self._deadline
 
-    def read(self, buffer: memoryview) -> None:
-        """Make one system call into the temporary `buffer`, and deliver the completed messages."""
-        data = buffer[: self.socket.recv_into(buffer)]
+    def read(self, buffer: memoryview) -> int:
+        """Make one system call into the temporary `buffer`, and deliver the completed messages.
+
+        Return the number of bytes that were read.
+        """
+        byte_count = self.socket.recv_into(buffer)
+        data = buffer[:byte_count]
         if not data:
             raise ConnectionResetError("the peer closed the connection")
         now = time.perf_counter()
@@ -176,12 +235,15 @@ class InboundStream:
         while data:
             if self._buffers:
                 data = data[self._decryptor.decrypt_payload(data, self._buffers) :]
+                if self._segments and not self._buffers:
+                    self._buffers = self._segments.list_next_buffers()
                 continue
             missing_bytes = self._part_bytes - len(self._part)
             self._part += data[:missing_bytes]
             data = data[missing_bytes:]
             if len(self._part) == self._part_bytes:
                 self._parse_part(self._part)
+        return byte_count
 
     def _expect_part(self, byte_count: int, parse_part: Callable[[bytes], None]) -> None:
         """Pass the next `byte_count` bytes after `_buffers` to `parse_part`."""
@@ -217,13 +279,16 @@ class InboundStream:
         if not payload_bytes:
             self._deliver_message()
             return
-        self._payload = cast_to_bytes(
-            self._handler.get_buffers(self.peer, self._header, payload_bytes)
-        )
+        payload = self._handler.get_buffers(self.peer, self._header, payload_bytes)
+        self._payload, _ = _split_payload(payload)
         capacity = sum(map(len, self._payload))
         if capacity != payload_bytes:
             raise FrameError(f"a payload of {payload_bytes} bytes has buffers of {capacity}")
-        self._buffers = self._payload.copy()
+        if isinstance(payload, PackedPayload):
+            self._segments = SegmentReader(payload)
+            self._buffers = self._segments.list_first_buffers()
+        else:
+            self._buffers = self._payload.copy()
         self._expect_part(TAG_BYTES, self._parse_payload_tag)
 
     def _parse_payload_tag(self, tag: bytes) -> None:
@@ -231,6 +296,7 @@ class InboundStream:
         reach_failpoint("mesh.received", arrays=self._payload, part="payload")
         frames.verify_checksum("payload", self._payload, self._prefix.payload_checksum)
         self._payload = []
+        self._segments = None
         self._deliver_message()
 
     def _deliver_message(self) -> None:
@@ -242,3 +308,9 @@ class InboundStream:
         data = bytearray(self._decryptor.decrypt_record(record))
         reach_failpoint("mesh.received", arrays=[data], part=part)
         return data
+
+
+def _split_payload(payload: Payload) -> tuple[list[memoryview], Codec | None]:
+    if isinstance(payload, PackedPayload):
+        return cast_to_bytes([payload.data]), payload.codec
+    return cast_to_bytes(payload) if payload else [], None

@@ -8,6 +8,7 @@ from math import log2
 from operator import add
 from typing import NamedTuple
 
+from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Cost, Pass
 from soapstone.spec.cluster import Node
 from soapstone.spec.precision import Precision
@@ -54,6 +55,9 @@ LOGGED_GRID_BYTES = 1.5
 DELTA_SAVED_BYTES = 1.25
 DELTA_SECONDS_PER_ELEMENT = 0.8e-9
 """What packing a weight as a difference saves at a learning rate of 3e-4, and its time a side."""
+
+FLOAT_SAVED_BYTES = 4.5 / 8
+"""What packing saves of each value that travels between two stages."""
 
 CONVERT_BYTES_PER_ELEMENT = 20
 UPDATE_BYTES_PER_ELEMENT = 44
@@ -130,6 +134,11 @@ def get_gradient_format(is_packed: bool, precision: Precision = Precision.FLOAT3
         element_bytes = PACKED_GRID_BYTES if is_narrow else PACKED_GRADIENT_BYTES
         return ElementFormat(element_bytes, scale * PACK_SECONDS_PER_ELEMENT)
     return ElementFormat(scale * 8, scale * UNPACKED_SECONDS_PER_ELEMENT)
+
+
+def get_packed_fraction(encoding: Encoding) -> float:
+    """Return the part of its bytes that an activation in `encoding` takes between two stages."""
+    return 1 - FLOAT_SAVED_BYTES / encoding.dtype.itemsize
 
 
 def get_weight_format(sent_bytes: float, is_packed: bool) -> ElementFormat:

@@ -54,14 +54,15 @@ class StageLoads:
             costs[columns, 0] -= self.stages[0].style.costs[0, columns]
         self.owned_elements = costs[Column.OWNED_ELEMENTS] / self.groups.replica_count
         live_bytes = np.take(problem.structure.live_bytes, cuts) * layout.tokens
-        input_bytes, output_bytes = (
-            sizes / [s.style.shard_counts[cut] for s, cut in zip(self.stages, ends, strict=False)]
-            for sizes, ends in ((live_bytes[:-1], cuts), (live_bytes[1:], cuts[1:]))
+        packed_bytes = np.take(problem.structure.packed_bytes, cuts) * layout.tokens
+        input_counts, output_counts = (
+            [s.style.shard_counts[cut] for s, cut in zip(self.stages, ends, strict=False)]
+            for ends in (cuts, cuts[1:])
         )
-        self._measure_tasks(input_bytes, output_bytes)
+        self._measure_tasks(packed_bytes[:-1] / input_counts, packed_bytes[1:] / output_counts)
         self._measure_exchanges()
-        self._measure_memory(input_bytes + output_bytes)
-        self._measure_uplinks(live_bytes[:-1])
+        self._measure_memory(live_bytes[:-1] / input_counts + live_bytes[1:] / output_counts)
+        self._measure_uplinks(packed_bytes[:-1])
 
     def _measure_tasks(self, input_bytes: Array, output_bytes: Array) -> None:
         groups = self.groups

@@ -150,7 +150,10 @@ class PhaseProfile:
 
     def _record_send(self, rank: int, send: Send) -> None:
         byte_count = self._fill * send.view.region.get_size_bytes(send.view.buffer.encoding)
-        traffic = self.traffic if send.peer.stage == self._stage else self.outbound[send.peer.stage]
+        traffic = self.traffic
+        if send.peer.stage != self._stage:
+            traffic = self.outbound[send.peer.stage]
+            byte_count *= rates.get_packed_fraction(send.view.buffer.encoding)
         total_bytes, message_count = traffic.get((rank, send.peer.rank), (0.0, 0))
         traffic[rank, send.peer.rank] = (total_bytes + byte_count, message_count + 1)
         self._transfers[send.channel] = (rank, send.peer.rank, byte_count)

@@ -6,7 +6,7 @@ from itertools import accumulate
 from soapstone.graph.encoding import FLOAT32
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Tensor
-from soapstone.planner.cost.rates import Work, get_pass_work
+from soapstone.planner.cost.rates import Work, get_packed_fraction, get_pass_work
 from soapstone.spec.plan import Phase
 
 
@@ -14,9 +14,10 @@ class GraphStructure:
     """Edges, repeated operators and the tensors that the backward pass reads.
 
     Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
-    Each token sends `live_bytes[i]` across a cut before operator i, and `live_model_features[i]` of
-    those features in validation. `sent_encodings[i]` has the encodings in which its output and that
-    output's gradient are sent. `works[i][phase]` is its kernels on `tokens`, without their calls.
+    Each token sends `live_bytes[i]` across a cut before operator i, as `packed_bytes[i]`, and
+    `live_model_features[i]` of those features in validation. `sent_encodings[i]` has the encodings
+    in which its output and that output's gradient are sent. `works[i][phase]` is its kernels on
+    `tokens`, without their calls.
     """
 
     def __init__(self, graph: Graph, tokens: int) -> None:
@@ -57,8 +58,11 @@ class GraphStructure:
         ]
         self.kinds = number_values(kinds)
         self.roles = number_values([self._describe_role(i) for i in range(len(operators))])
-        self.live_bytes = self._sum_live(
-            {t: graph.get_sent_encoding(t).get_row_bytes(t.features.size) for t in self.producers}
+        encodings = {tensor: graph.get_sent_encoding(tensor) for tensor in self.producers}
+        row_bytes = {t: e.get_row_bytes(t.features.size) for t, e in encodings.items()}
+        self.live_bytes = self._sum_live(row_bytes)
+        self.packed_bytes = self._sum_live(
+            {t: round(row_bytes[t] * get_packed_fraction(e)) for t, e in encodings.items()}
         )
         self.live_model_features = self._sum_live(
             {t: t.features.size for t in self.producers if t not in auxiliary_outputs}
