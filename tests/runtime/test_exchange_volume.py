@@ -11,7 +11,7 @@ from soapstone.data.schedule import SampleSchedule
 from soapstone.kernels.deltas import pack_deltas
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
-from soapstone.runtime import weight_server
+from soapstone.runtime import channels, weight_server
 from soapstone.spec.job import Optimizer
 from soapstone.spec.mode import Mode
 from soapstone.spec.plan import Strategy
@@ -129,3 +129,19 @@ def test_experts_with_few_tokens_send_factors(tmp_path, monkeypatch, retains_gra
     factored_bytes = count_sent_bytes(job, plan)["GradientData"]
     monkeypatch.setattr("soapstone.kernels.low_rank.find_factors", lambda matrix: None)
     assert factored_bytes < 0.7 * count_sent_bytes(job, plan)["GradientData"]
+
+
+@pytest.mark.parametrize(
+    ("strategy", "precision", "expected_fraction"),
+    [("pipeline", "fp32", 0.865), ("pipeline", "int8", 0.74), ("tensor", "fp32", 1.0)],
+)
+def test_activations_are_packed_between_stages_and_not_between_ranks(
+    tmp_path, monkeypatch, strategy, precision, expected_fraction
+):
+    job = replace(build_job(tmp_path, precision), last_step=1)
+    plan = plan_job(job, build_cluster(2), strategy)
+    sent_bytes = []
+    for min_bytes in (1 << 30, 0):
+        monkeypatch.setattr(channels, "MIN_PACKED_BYTES", min_bytes)
+        sent_bytes.append(count_sent_bytes(job, plan)["ActivationData"])
+    assert sent_bytes[1] / sent_bytes[0] == pytest.approx(expected_fraction, abs=0.02)
