@@ -42,6 +42,8 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     cluster: Cluster
     # The compressed plan to repair, or None for a search.
     previous: bytes | None
+    # The `base_plan` of the outline of `previous`.
+    base_plan: bytes = b""
     # True if the job is running meanwhile. Such a request must not delay the others.
     is_background: bool
     # The measured speeds, which correct the profiles in `cluster`.
@@ -74,6 +76,8 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
     # The compressed `Plan`.
     plan: bytes
+    # If this plan is a repair for fewer nodes, the compressed plan from before the first loss.
+    base_plan: bytes = b""
     # The names of the nodes that run workers.
     nodes: tuple[str, ...]
     # The plan's `node_count`.

@@ -68,6 +68,7 @@ class PlanSelector:
         self._eviction: tuple[PlanRequest, PlanOutline] | None = None
         self._awaited: dict[bool, PlanRequest] = {}
         self._requested_at = 0.0
+        self._planned_at = context.environment.get_time()
         self._failure: tuple[Offer, str, PlanFailure] | None = None
         self._is_repair_due = False
         self._planner_failure_count = 0
@@ -274,7 +275,8 @@ class PlanSelector:
             self._searched_offer = offer
             self._searched_speeds = request.speeds
         if isinstance(result, PlanOutline):
-            if self.current is None or request.running != self.current.outline.plan:
+            compared = request.running or request.previous
+            if self.current is None or compared != self.current.outline.plan:
                 result = msgspec.structs.replace(result, running_step_seconds=None)
             is_repair = request.previous is not None
             running = self.current if request.is_background else None
@@ -333,6 +335,9 @@ class PlanSelector:
             speeds = self._context.membership.speeds.get_recent(candidate.speeds)
             if is_better and have_stragglers_recovered(candidate.speeds, speeds):
                 self._searched_speeds = current.speeds
+                return False
+            if is_better and self._awaits_lost_nodes(candidate, running_seconds, cost_seconds):
+                self.candidate = candidate
                 return False
         else:
             is_better = len(candidate.outline.nodes) > len(current.outline.nodes)
@@ -412,6 +417,22 @@ class PlanSelector:
         min_gain = compute_min_gain(predicted, measured_seconds, jitter)
         return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
 
+    def _awaits_lost_nodes(
+        self, candidate: StoredPlan, running_seconds: float, cost_seconds: float
+    ) -> bool:
+        """Return whether a searched `candidate` must wait, because lost nodes may yet return.
+
+        It moves the whole state, and their return would do so again. So it waits until it would
+        have saved `cost_seconds` twice since the last repair.
+        """
+        current = self.current
+        if current is None or not current.outline.base_plan or candidate.is_repair:
+            return False
+        outline = candidate.outline
+        gain = 1 - (outline.step_seconds - outline.saved_loss_seconds) / running_seconds
+        elapsed_seconds = self._context.environment.get_time() - self._planned_at
+        return candidate.offer <= current.offer and gain * elapsed_seconds < 2 * cost_seconds
+
     def _select_lasting_nodes(self, run: Run) -> Cluster:
         """Return the offer without new nodes that may not repay adding and removing them."""
         planned = {name for name, _, _ in self.current.offer} if self.current else set()
@@ -449,6 +470,7 @@ class PlanSelector:
 
     def _set_current(self, plan: StoredPlan) -> None:
         self.current = plan
+        self._planned_at = self._context.environment.get_time()
         self.candidate = None
         self._searched_offer = None
         self.declined_node_count = 0
@@ -505,6 +527,7 @@ class PlanSelector:
             specification=writer.blobs[specification_id],
             cluster=add_store_memory(self._context, self.forecast.correct_cluster(cluster)),
             previous=previous,
+            base_plan=self.current.outline.base_plan if previous and self.current else b"",
             is_background=is_background,
             speeds=speeds,
             running=self.current.outline.plan if is_compared and self.current else None,

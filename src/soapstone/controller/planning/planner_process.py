@@ -14,6 +14,7 @@ import msgspec
 from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
+    PlanRequest,
     Request,
     SizingRequest,
 )
@@ -33,6 +34,8 @@ from soapstone.planner.planning import (
     search_nodes,
 )
 from soapstone.planner.problem import Problem
+from soapstone.planner.replan.base_plan import select_origin
+from soapstone.planner.replan.resize import has_same_stages, scale_prediction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
     compress_broadcast,
@@ -152,6 +155,23 @@ def find_replacement(specification: Specification, cluster: Cluster, running: Pl
     )
 
 
+def find_repair(
+    specification: Specification, cluster: Cluster, request: PlanRequest
+) -> PlanOutline:
+    """Return the repair of the `previous` plan or the `base_plan` of `request` for `cluster`."""
+    assert request.previous is not None
+    base_plan = request.base_plan or request.previous
+    previous, base = (decompress_broadcast(data, Plan) for data in (request.previous, base_plan))
+    origin = select_origin(previous, base, cluster)
+    plan = choose_plan(specification, cluster, origin, request.keeps_stages)
+    is_comparable = request.is_background and has_same_stages(previous, plan)
+    return msgspec.structs.replace(
+        outline_plan(specification.job, plan),
+        base_plan=base_plan if len(plan.nodes) < len(base.nodes) else b"",
+        running_step_seconds=scale_prediction(previous, plan.schedule) if is_comparable else None,
+    )
+
+
 def simulate_eviction(
     specification: Specification, cluster: Cluster, running: Plan, omitted_nodes: Collection[str]
 ) -> PlanOutline:
@@ -196,13 +216,14 @@ def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
             if request.omitted_nodes:
                 return simulate_eviction(specification, cluster, running, request.omitted_nodes)
             return find_replacement(specification, cluster, running)
-        previous = decompress_broadcast(request.previous, Plan) if request.previous else None
+        if request.previous:
+            return find_repair(specification, cluster, request)
         is_preliminary = (
             planning.is_searching
-            and not (previous or request.is_background or planning.search_seconds)
+            and not (request.is_background or planning.search_seconds)
             and len(cluster.nodes) >= MIN_PRELIMINARY_NODE_COUNT
         )
-        plan = choose_plan(specification, cluster, previous, request.keeps_stages, is_preliminary)
+        plan = choose_plan(specification, cluster, None, is_quick=is_preliminary)
         may_improve = get_background_seconds(plan.predicted) > (planning.search_seconds or 0)
         return msgspec.structs.replace(
             outline_plan(specification.job, plan),

@@ -60,7 +60,23 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
         assembly = assemble_retaining(problem, strategy, owners, previous.schedule)
     except DoesNotFitError:
         return None
-    return Repair(assembly, previous.predicted.step_seconds / speedup, previous.estimate_scale)
+    step_seconds = scale_prediction(previous, assembly.schedule) / speedup
+    return Repair(assembly, step_seconds, previous.estimate_scale)
+
+
+def scale_prediction(plan: Plan, schedule: Schedule) -> float:
+    """Return the step time of `plan` at the speeds of `schedule`, which is for the same stages."""
+    old, new = (sum(map(harmonic_mean, s.micro_batch_seconds)) for s in (plan.schedule, schedule))
+    return plan.predicted.step_seconds * new / old
+
+
+def has_same_stages(first: Plan, second: Plan) -> bool:
+    """Return whether the stages and micro-batches of two plans differ only in their replicas."""
+    keys = [
+        (strategy.micro_batch_tokens, [(stage.splits, stage.width) for stage in strategy.stages])
+        for strategy in (first.strategy, second.strategy)
+    ]
+    return keys[0] == keys[1]
 
 
 def assemble_retaining(

@@ -17,6 +17,12 @@ _MIN_LOSS_FRACTION = 0.05
 """If losses cost less than this part of a step, a recovery does not wait for the estimate."""
 
 
+def has_costly_losses(plan: Plan, step_seconds: float, losses_per_second: float) -> bool:
+    """Return whether `plan` is a pipeline whose losses justify the estimate of a single stage."""
+    loss_seconds = compute_loss_seconds(plan, step_seconds, losses_per_second)
+    return len(plan.strategy.stages) > 1 and loss_seconds >= _MIN_LOSS_FRACTION * step_seconds
+
+
 def find_single_stage(problem: Problem, previous: Plan, step_seconds: float) -> Repair | None:
     """Return a data-parallel plan if the expected losses make it faster than a pipeline.
 
@@ -24,9 +30,7 @@ def find_single_stage(problem: Problem, previous: Plan, step_seconds: float) -> 
     weighs losses too, but the next loss usually outdates its result.
     """
     rate = problem.losses_per_second
-    loss_seconds = compute_loss_seconds(previous, step_seconds, rate)
-    may_change = len(previous.strategy.stages) > 1 and problem.job.plan == PlanConstraints()
-    if not may_change or loss_seconds < _MIN_LOSS_FRACTION * step_seconds:
+    if problem.job.plan != PlanConstraints() or not has_costly_losses(previous, step_seconds, rate):
         return None
     best = estimate_best(problem, "data")
     if best is None or best.estimate.memory_ratio > 1:
@@ -36,7 +40,7 @@ def find_single_stage(problem: Problem, previous: Plan, step_seconds: float) -> 
     fraction = compute_lost_fraction([strategy.stages[0].replicas], True, micro_batch_count)
     seconds = best.estimate.step_seconds
     loss_factor = 1 + rate * seconds * (fraction + _DISCARDED_FRACTION)
-    if seconds * loss_factor >= step_seconds + loss_seconds:
+    if seconds * loss_factor >= step_seconds + compute_loss_seconds(previous, step_seconds, rate):
         return None
     try:
         assembly = assemble_retaining(problem, strategy, list_remaining_owners(problem, previous))
