@@ -183,12 +183,13 @@ def test_lanes_that_share_the_cores_do_not_change_the_measured_speed():
             assert speeds.groups[0,].slowdown == pytest.approx(1)
 
 
-def test_only_a_nodes_final_weight_gradients_run_jointly():
-    phases = (FORWARD, INPUT_GRADIENT, WEIGHT_GRADIENT, WEIGHT_GRADIENT)
-    pieces = [PieceShape(phase, 0.25, 0) for phase in phases]
+def list_piece_runs(last_is_joint, max_final_joint_count):
+    """Return the (piece, micro-batches) that one node with three slots runs for four of them."""
+    pieces = [PieceShape(phase, 0.25, 0) for phase in (FORWARD, INPUT_GRADIENT, WEIGHT_GRADIENT)]
+    pieces.append(PieceShape(WEIGHT_GRADIENT, 0.25, 0, last_is_joint))
     queue = []
     policy = NodePolicy(
-        [StageShape([(0,)], pieces, {}, (), max_final_joint_count=8)],
+        [StageShape([(0,)], pieces, {}, (), max_final_joint_count)],
         Schedule(4, ((3,),), ((1.0,),)),
         {(0,): 1},
         {0: 0},
@@ -207,8 +208,18 @@ def test_only_a_nodes_final_weight_gradients_run_jointly():
         elif not isinstance(item, (OpenSlot, CloseStage)):
             policy.handle_message(item, 0.0)
             policy.dispatch(0.0)
+    return runs
+
+
+def test_only_a_nodes_final_weight_gradients_run_jointly():
+    runs = list_piece_runs(False, 8)
     assert runs[-2:] == [(2, [2, 3]), (3, [1, 2, 3])]
     assert all(len(micro_batches) == 1 for _, micro_batches in runs[:-2])
+
+
+def test_micro_batches_catch_up_one_at_a_time_before_a_joint_piece():
+    runs = [run for run in list_piece_runs(True, 1) if run[0] > 1]
+    assert runs == [(2, [0]), (2, [1]), (2, [2]), (3, [0, 1, 2]), (2, [3]), (3, [3])]
 
 
 def test_input_gradients_do_not_starve_a_ready_forward_task():

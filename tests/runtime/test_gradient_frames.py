@@ -10,8 +10,9 @@ from soapstone.failpoints import set_failpoint
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import build_plan
 from soapstone.program import slicing, slots
-from soapstone.program.instructions import Pool, list_buffers
+from soapstone.program.instructions import Pool, has_joint_pass, list_buffers
 from soapstone.program.lowering import lower_strategy
+from soapstone.program.policy.shapes import list_stage_shapes
 from soapstone.program.slots import TaskLayout, get_slot_bytes
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.plan import Phase, Slicing, Split, Stage, Strategy
@@ -30,14 +31,15 @@ def allow_short_slices(monkeypatch):
     monkeypatch.setattr(slicing, "_MIN_EXPERT_ROW_FRACTION", 1e-3)
 
 
-def build_sliced_case(tmp_path, family, precision):
+def build_sliced_case(tmp_path, family, precision, recomputes_norms=False):
     """Return a job, and a plan of two stages that runs all its micro-batches in slices."""
     job = build_tiny_job(tmp_path, family, precision=precision, global_batch_size=8, last_step=1)
     operators = build_graph(job).operators
     cut = next(index for index, item in enumerate(operators) if item.name.startswith("layers.1."))
+    splits = tuple(Split(recompute=recomputes_norms and "norm" in item.name) for item in operators)
     stages = (
-        Stage((Split(),) * count, ((node,),), defer_weight_gradients=True)
-        for node, count in enumerate((cut, len(operators) - cut))
+        Stage(part, ((node,),), defer_weight_gradients=True)
+        for node, part in enumerate((splits[:cut], splits[cut:]))
     )
     plan = build_plan(job, build_cluster(2), Strategy(tuple(stages), job.max_sample_tokens))
     counts = {"sliced_count": 8, "backward_sliced_count": 8}
@@ -72,9 +74,20 @@ def test_slots_that_share_one_gradient_frame_equal_the_reference(
     tmp_path, monkeypatch, family, precision
 ):
     monkeypatch.setattr(slots, "MAX_GRADIENT_FRAME_COUNT", 1)
-    job, plan = build_sliced_case(tmp_path, family, precision)
+    job, plan = build_sliced_case(tmp_path, family, precision, precision == "bf16")
     with use_one_cpu():
         assert run_engines(job, plan, delivery_seed=0) == run_reference(job)
+
+
+@pytest.mark.parametrize("recompute", [False, True])
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_each_joint_pass_of_a_sliced_stage_is_in_a_joint_piece(tmp_path, precision, recompute):
+    job, plan = build_sliced_case(tmp_path, "qwen3_moe", precision, recompute)
+    lowering = lower_strategy(job, build_graph(job), plan.strategy, slicings=[ALL_PHASES])
+    (template,) = lowering.select_variants(0, 0, [ALL_PHASES])
+    expected = [has_joint_pass(piece.instructions) for piece in template.pieces]
+    pieces = list_stage_shapes(lowering)[0].sliced_pieces[ALL_PHASES]
+    assert any(expected) and [piece.is_joint for piece in pieces] == expected
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -339,6 +339,11 @@ def split_instructions(instructions: Iterable[Instruction]) -> list[list[Instruc
     return parts
 
 
+def has_joint_pass(instructions: Iterable[Instruction]) -> bool:
+    """Return whether one of `instructions` costs less on several micro-batches at once."""
+    return any(type(item) is Compute and item.work.run_many for item in instructions)
+
+
 def _can_interleave(instructions: list[Instruction]) -> bool:
     """Return whether `instructions` use neither the scratch pool nor a transfer.
 

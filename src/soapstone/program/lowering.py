@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate, chain
+from itertools import accumulate, chain, groupby
 from operator import attrgetter
 
 from soapstone.graph.encoding import Encoding
@@ -212,14 +212,20 @@ class _Lowerer:
             if self._splits[operator].recompute
             for tensor in self._list_forward_writes(operator)
         }
-        groups = [[Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT]]
-        if self._stages[stage].defer_weight_gradients:
-            groups = [[Phase.INPUT_GRADIENT], [Phase.WEIGHT_GRADIENT]]
-        for phases in groups:
-            for operator in reversed(self._operators[stage]):
-                self._emit_operator(
-                    stage, operator, self._select_rounds(operator, phases), phases[0]
-                )
+        is_deferred = self._stages[stage].defer_weight_gradients
+        phases = [Phase.INPUT_GRADIENT] + [Phase.WEIGHT_GRADIENT] * (not is_deferred)
+        for operator in reversed(self._operators[stage]):
+            self._emit_operator(stage, operator, self._select_rounds(operator, phases), phases[0])
+        for operator in reversed(self._operators[stage]) if is_deferred else ():
+            rounds = self._select_rounds(operator, [Phase.WEIGHT_GRADIENT])
+            # Micro-batches share a lane's scratch, so the operands of a joint pass cannot be there.
+            joint_rounds = [shards for shards in rounds if shards[0][1].run_many]
+            self._emit_recomputation(stage, joint_rounds, Phase.INPUT_GRADIENT)
+        for operator in reversed(self._operators[stage]) if is_deferred else ():
+            rounds = self._select_rounds(operator, [Phase.WEIGHT_GRADIENT])
+            # Each matrix of an operator can end a piece, and is flushed before the next one.
+            for _, matrix_rounds in groupby(rounds, lambda shards: shards[0][1].accumulators):
+                self._emit_operator(stage, operator, list(matrix_rounds), Phase.WEIGHT_GRADIENT)
 
     def _select_rounds(self, operator: int, phases: list[Phase]) -> list[_Round]:
         return [shards for shards in self._rounds[operator] if shards[0][1].phase in phases]

@@ -9,6 +9,7 @@ from soapstone.program.instructions import (
     Template,
     Yield,
     estimate_work,
+    has_joint_pass,
     list_buffers,
     split_instructions,
 )
@@ -23,6 +24,7 @@ def select_yields(templates: Sequence[Template]) -> None:
     """Remove the `Yield`s of a stage that would cost a rank memory, or leave a piece too short.
 
     A buffer that is first used before one and last used after it would move into every slot.
+    Joint passes get pieces of their own, since another pass may need the lane's scratch.
     """
     parts_by_rank = [split_instructions(t.phases[Phase.WEIGHT_GRADIENT]) for t in templates]
     if len(parts_by_rank[0]) == 1:
@@ -31,12 +33,16 @@ def select_yields(templates: Sequence[Template]) -> None:
     works = [max(map(estimate_work, parts)) for parts in zip(*parts_by_rank, strict=True)]
     remaining_work = sum(works)
     min_work = max(MIN_PIECE_FLOPS, remaining_work / MAX_PIECE_COUNT)
+    joint_flags = [any(map(has_joint_pass, parts)) for parts in zip(*parts_by_rank, strict=True)]
     ends = set()
     piece_work = 0.0
     for index, work in enumerate(works[:-1]):
         piece_work += work
         remaining_work -= work
-        if index not in crossed and min(piece_work, remaining_work) >= min_work:
+        is_kind_changing = joint_flags[index] != joint_flags[index + 1] and index + 2 < len(works)
+        if index not in crossed and (
+            is_kind_changing or min(piece_work, remaining_work) >= min_work
+        ):
             ends.add(index)
             piece_work = 0.0
     for template, parts in zip(templates, parts_by_rank, strict=True):

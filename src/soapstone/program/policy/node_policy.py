@@ -187,7 +187,7 @@ class _Group:
         self._share_seconds(now)
         units = self._running.pop(end.lane)
         self._free_lanes.append(end.lane)
-        phase, fraction, _ = units[0].pieces[units[0].piece]
+        phase, fraction, *_ = units[0].pieces[units[0].piece]
         is_first = units[0] is replica.first_unit
         # The first forward task of each step also waits for the stage's weights.
         if end.is_timed and not (is_first and (phase == Phase.FORWARD or not self._speed.is_warm)):

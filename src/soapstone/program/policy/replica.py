@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Callable, Iterable, Sequence
 
+from soapstone.graph.operator import MAX_JOINT_COUNT
 from soapstone.program.policy.messages import (
     Assignment,
     CloseStage,
@@ -30,6 +31,9 @@ PHASE_PRIORITIES = {Phase.INPUT_GRADIENT: 0, Phase.FORWARD: 1, Phase.WEIGHT_GRAD
 
 _REPORTED_CHANGE = 0.25
 """The router learns of changes in a replica's end time from this part of a micro-batch on."""
+
+_PIPELINE_JOINT_COUNT = 4
+"""A joint piece on more micro-batches delays other stages for longer than it saves."""
 
 _DUE_PRIORITY = -1
 """That of a forward task after an input gradient. Otherwise a stream of input gradients can delay
@@ -190,29 +194,49 @@ class StageReplica:
         """
         phase = self._choose_phase()
         assert phase is not None
-        ready = self._ready[phase]
-        units = [unit := self._units[heapq.heappop(ready)[1]]]
+        if phase == Phase.WEIGHT_GRADIENT:
+            return self._pop_weight_gradients(group)
+        unit = self._units[heapq.heappop(self._ready[phase])[1]]
         if not unit.piece:
             self.first_unit = self.first_unit or unit
             self._started_count += 1
-        if unit.is_last_piece() and phase != Phase.WEIGHT_GRADIENT:
+        if unit.is_last_piece():
             # The last stage's input gradients only follow its own forward tasks.
             is_last_stage = self.stage == len(self._shapes) - 1
             self._is_forward_due = phase == Phase.INPUT_GRADIENT and not is_last_stage
-        shape = self._shapes[self.stage]
-        max_count = shape.max_joint_count
-        if shape.max_final_joint_count > max_count and all(
-            replica.has_only_weight_gradients() for replica in group
-        ):
-            max_count = shape.max_final_joint_count
-        if phase == Phase.WEIGHT_GRADIENT and max_count > 1:
-            others = [self._units[number] for _, number in sorted(ready)]
-            units += [
-                other
-                for other in others
-                if other.pieces is unit.pieces and other.piece == unit.piece
-            ][: max_count - 1]
-            ready[:] = [self._get_key(other) for other in others if other not in units]
+        return [unit]
+
+    def _pop_weight_gradients(self, group: Iterable["StageReplica"]) -> list[Unit]:
+        """Return the micro-batches of the next weight-gradient piece.
+
+        Only joint pieces run on several while other stages may wait, since no piece is interrupted.
+        Before a joint piece, the next micro-batches catch up with it, one piece at a time.
+        """
+        ready = self._ready[Phase.WEIGHT_GRADIENT]
+        first = self._units[ready[0][1]]
+        pieces = first.pieces
+        max_count = 1
+        start = first.piece
+        if pieces[start].is_joint:
+            max_count = _PIPELINE_JOINT_COUNT if len(self._shapes) > 1 else MAX_JOINT_COUNT
+            while (
+                pieces[start - 1].phase == Phase.WEIGHT_GRADIENT and not pieces[start - 1].is_joint
+            ):
+                start -= 1
+        final_count = self._shapes[self.stage].max_final_joint_count
+        if final_count > max_count and all(item.has_only_weight_gradients() for item in group):
+            max_count = final_count
+        if max_count == 1:
+            return [self._units[heapq.heappop(ready)[1]]]
+        ready.sort()
+        units = [self._units[number] for _, number in ready]
+        units = [
+            unit for unit in units if unit.pieces is pieces and start <= unit.piece <= first.piece
+        ]
+        del units[max_count:]
+        units = [unit for unit in units if unit.piece < first.piece][:1] or units
+        for unit in units:
+            ready.remove(self._get_key(unit))
         return units
 
     def end_piece(self, unit: Unit) -> None:
@@ -220,7 +244,7 @@ class StageReplica:
         if not unit.piece and (stage := self.stage + 1) < len(self._shapes):
             request = RouteRequest(stage, unit.micro_batch, unit.route)
             self._send_message(self._shapes[stage].router_node, request)
-        phase, fraction, _ = unit.pieces[unit.piece]
+        phase, fraction, *_ = unit.pieces[unit.piece]
         self.backlog -= fraction
         if phase != Phase.WEIGHT_GRADIENT and len(self._shapes) > 1:
             self.urgent_backlog -= fraction

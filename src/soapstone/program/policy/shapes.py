@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from soapstone.graph.operator import MAX_JOINT_COUNT
-from soapstone.program.instructions import Compute, Piece
+from soapstone.program.instructions import Piece, has_joint_pass
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Phase, Slicing
 
@@ -12,27 +12,28 @@ from soapstone.spec.plan import Phase, Slicing
 class PieceShape(NamedTuple):
     """A piece with `fraction` of a micro-batch's work in its stage.
 
-    `input_rank_count` ranks need data from other stages for it.
+    `input_rank_count` ranks need data from other stages for it. If it `is_joint`, it costs less on
+    several micro-batches at once.
     """
 
     phase: Phase
     fraction: float
     input_rank_count: int
+    is_joint: bool = False
 
 
 class StageShape(NamedTuple):
     """The nodes of a stage, and the pieces of a whole micro-batch and of each sliced variant.
 
-    `gradient_targets` are the earlier stages to which it sends gradients. A weight-gradient piece
-    runs on up to `max_joint_count` micro-batches at once, and on up to `max_final_joint_count` when
-    its node has no other kind of piece left. The node's threads are idle between two pieces.
+    `gradient_targets` are the earlier stages to which it sends gradients. Any weight-gradient piece
+    runs on up to `max_final_joint_count` micro-batches at once when its node has no other kind of
+    piece left. The node's threads are idle between two pieces.
     """
 
     replicas: Sequence[tuple[int, ...]]
     pieces: Sequence[PieceShape]
     sliced_pieces: Mapping[Slicing, Sequence[PieceShape]]
     gradient_targets: Sequence[int]
-    max_joint_count: int = 1
     max_final_joint_count: int = 1
 
     @property
@@ -69,12 +70,9 @@ def list_stage_shapes(lowering: Lowering) -> list[StageShape]:
         }
         sends = (send for item in templates for send in item.outbox[Phase.INPUT_GRADIENT])
         targets = sorted({send.peer.stage for send in sends})
-        deferred = (item for t in templates for item in t.phases[Phase.WEIGHT_GRADIENT])
-        is_joint = any(type(item) is Compute and item.work.run_many for item in deferred)
-        joint_count = MAX_JOINT_COUNT if is_joint else 1
         # The pieces of several ranks overlap their transfers in separate lanes instead.
-        final_count = MAX_JOINT_COUNT if stage.width == 1 else joint_count
-        shapes.append(StageShape(stage.replicas, whole, sliced, targets, joint_count, final_count))
+        final_count = MAX_JOINT_COUNT if stage.width == 1 else 1
+        shapes.append(StageShape(stage.replicas, whole, sliced, targets, final_count))
     return shapes
 
 
@@ -82,6 +80,16 @@ def _list_piece_shapes(pieces_by_rank: Sequence[Sequence[Piece]]) -> list[PieceS
     groups = list(zip(*pieces_by_rank, strict=True))
     works = [max(piece.work for piece in group) for group in groups]
     return [
-        PieceShape(group[0].phase, work / sum(works), sum(bool(piece.inputs) for piece in group))
+        PieceShape(
+            group[0].phase,
+            work / sum(works),
+            sum(bool(piece.inputs) for piece in group),
+            any(map(_is_joint, group)),
+        )
         for group, work in zip(groups, works, strict=True)
     ]
+
+
+def _is_joint(piece: Piece) -> bool:
+    is_deferred = piece.phase == Phase.WEIGHT_GRADIENT
+    return is_deferred and piece.is_interleavable and has_joint_pass(piece.instructions)
