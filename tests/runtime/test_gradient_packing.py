@@ -27,9 +27,9 @@ def build_gradient(token_count, shape, scale=5e4):
 def pack_gradient(piece, expert_rows, clears=False):
     capacity = get_max_gradient_bytes(piece.size, 8)
     packed = np.full(capacity + 64, SENTINEL, np.uint8)
-    checksum = piece.sum()
+    checksum = int(piece.sum())
     packing = pack_piece(packed[:capacity], piece, expert_rows, clears)
-    assert packing.checksum == checksum and (packed[capacity:] == SENTINEL).all()
+    assert (packing.checksum - checksum) % 2**64 == 0 and (packed[capacity:] == SENTINEL).all()
     return Payload(packed[: packing.byte_count], True, expert_rows)
 
 

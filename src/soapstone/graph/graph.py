@@ -9,8 +9,13 @@ from typing import NamedTuple
 from soapstone.graph.dimension import Subtree, TreePath
 from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Operator, Pass, Shard
+from soapstone.graph.operators.experts import Experts
 from soapstone.graph.tensor import Parameter, Region, Tensor
-from soapstone.kernels.constants import get_max_gradient_bytes
+from soapstone.kernels.constants import MIN_FACTORED_ELEMENTS, get_max_gradient_bytes
+
+_MESSAGE_ELEMENTS = 1_750_000
+_MAX_MESSAGE_CHUNK_COUNT = 4
+"""A message has as many of the largest chunks as fit those elements, up to this count."""
 
 
 class Chunk(NamedTuple):
@@ -104,9 +109,29 @@ class Graph:
         return max(chunk.region.element_count for chunk in self.chunks)
 
     @cached_property
+    def message_chunk_count(self) -> int:
+        """The most chunks whose gradients share a message."""
+        return min(max(_MESSAGE_ELEMENTS // self.max_chunk_elements, 1), _MAX_MESSAGE_CHUNK_COUNT)
+
+    @cached_property
+    def expert_rows(self) -> dict[Parameter, int]:
+        """The rows of one expert, for each parameter whose gradient may travel as factors."""
+        return {
+            parameter: parameter.rows.size // operator.expert_count
+            for operator in self.operators
+            if isinstance(operator, Experts)
+            for parameter in operator.weights
+            if not parameter.is_quantized
+            and parameter.region.element_count >= MIN_FACTORED_ELEMENTS * operator.expert_count
+        }
+
+    @cached_property
     def max_gradient_bytes(self) -> int:
-        """The size of a buffer for the gradient message of any chunk."""
-        return max(
+        """The size of a buffer for a message of gradients.
+
+        Only its last chunk needs the space of the worst case. The others get a byte an element.
+        """
+        return (self.message_chunk_count - 1) * self.max_chunk_elements + max(
             get_max_gradient_bytes(region.element_count, item.accumulator_encoding.get_row_bytes(1))
             for _, item, region in self.chunks
         )

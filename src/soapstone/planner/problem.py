@@ -151,9 +151,17 @@ class Problem:
     def get_format(self, is_resident: bool, is_gradient: bool) -> rates.ElementFormat:
         """Return the cost of sending the mean weight or gradient element, packed if possible."""
         if is_gradient:
-            size, seconds = rates.get_gradient_format(True, self.job.precision)
+            size, seconds = rates.get_gradient_format(
+                True, self.job.precision, self.factored_fraction
+            )
             return rates.ElementFormat(self.gradient_size_ratio * size, seconds)
         return rates.get_weight_format(self._sent_weight_bytes, is_resident)
+
+    @cached_property
+    def factored_fraction(self) -> float:
+        """The part of the weights whose gradients may travel as factors."""
+        element_count = sum(parameter.region.element_count for parameter in self.graph.expert_rows)
+        return element_count / self.graph.parameter_count
 
     @cached_property
     def _sent_weight_bytes(self) -> float:

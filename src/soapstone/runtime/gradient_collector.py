@@ -1,7 +1,7 @@
 """The owner's side of the gradient exchange: adds contributions until each chunk is complete."""
 
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -34,8 +34,18 @@ class OwnedAccumulator(NamedTuple):
     is_in_accumulator: bool
 
 
+class _Chunks(NamedTuple):
+    """Some chunk `numbers` of `offer`."""
+
+    offer: GradientOffer
+    numbers: list[int]
+
+
 class GradientCollector:
     """Grants its few receive buffers to senders in turn, which bounds fan-in and memory.
+
+    The sender with the fewest buffers gets the next one, so a slow sender cannot hold them all. A
+    credit covers several chunks, because small messages cost CPU time too.
 
     It needs no list of senders: a chunk is complete when each element includes each of the step's
     token blocks once for each use of the parameter. Pieces that this node only passes on go to
@@ -61,9 +71,10 @@ class GradientCollector:
         self._owned = owned
         self._buffers = buffers
         self._free_slots = list(range(len(buffers)))
-        self._offers: deque[tuple[int, GradientOffer, int]] = deque()
-        self._granted: dict[int, tuple[GradientOffer, int]] = {}
-        self._received_bytes: dict[int, int] = {}
+        self._credit_chunk_count = ownership.graph.message_chunk_count
+        self._offers: dict[int, deque[_Chunks]] = {}  # Without a credit, by sender.
+        self._granted: dict[int, _Chunks] = {}  # By slot.
+        self._slot_counts: Counter[int] = Counter()  # By sender.
         self._coverage: dict[tuple[int, int], Coverage] = {}
         self.relays: dict[tuple[int, tuple[int, ...]], AddPiece] = {}
         self.mixed_step: int | None = None
@@ -128,46 +139,62 @@ class GradientCollector:
             self._record_offer(offer, offer.chunks)
             return
         chunks = offer.chunks if offer.rows is None else offer.chunks[:1]
-        self._offers += [(peer, offer, chunk) for chunk in chunks]
+        self._offers.setdefault(peer, deque()).append(_Chunks(offer, chunks))
         self._grant_slots()
 
     def _grant_slots(self) -> None:
         while self._offers and self._free_slots:
-            peer, offer, chunk = self._offers.popleft()
+            peer = min(self._offers, key=self._slot_counts.__getitem__)
+            queue = self._offers.pop(peer)
+            offer, chunks = queue.popleft()
+            if later_chunks := chunks[self._credit_chunk_count :]:
+                queue.appendleft(_Chunks(offer, later_chunks))
+            if queue:
+                self._offers[peer] = queue
             slot = self._free_slots.pop()
-            self._granted[slot] = (offer, chunk)
-            self._peers.send(peer, GradientCredit(offer.offer, chunk, slot))
+            self._slot_counts[peer] += 1
+            self._granted[slot] = _Chunks(offer, chunks[: self._credit_chunk_count])
+            self._peers.send(peer, GradientCredit(offer.offer, self._granted[slot].numbers, slot))
 
     def _get_buffers(self, message: GradientData, payload_bytes: int) -> list[memoryview]:
-        self._received_bytes[message.slot] = payload_bytes
         return [self._buffers[message.slot][:payload_bytes].data]
 
-    def _handle_data(self, _: int, message: GradientData) -> None:
-        self._unpacker.submit(partial(self._add_slot, message))
+    def _handle_data(self, peer: int, message: GradientData) -> None:
+        offer, chunks = self._granted.pop(message.slot)
+        self._unpacker.submit(partial(self._add_slot, peer, message, offer, chunks))
+        if unsent_chunks := chunks[len(message.sizes) :]:
+            self._offers.setdefault(peer, deque()).appendleft(_Chunks(offer, unsent_chunks))
+            self._grant_slots()
 
-    def _add_slot(self, message: GradientData) -> None:
-        slot = message.slot
-        offer, chunk = self._granted.pop(slot)
+    def _add_slot(
+        self, peer: int, message: GradientData, offer: GradientOffer, chunks: list[int]
+    ) -> None:
+        self._check.add_checksum(self._ownership.get_parameter(chunks[0]), message.checksum)
+        data = self._buffers[message.slot]
+        expert_rows = self._ownership.get_expert_rows(chunks[0])
+        for chunk, size in zip(chunks, message.sizes, strict=False):
+            self._add_piece(offer, chunk, Payload(data[:size], message.is_packed, expert_rows))
+            data = data[size:]
+        with self._monitor.lock:
+            self._free_slots.append(message.slot)
+            self._slot_counts[peer] -= 1
+            self._grant_slots()
+
+    def _add_piece(self, offer: GradientOffer, chunk: int, payload: Payload) -> None:
         add_owned = self._add_owned_piece if offer.rows is None else self._add_owned_rows
         add_piece = self.relays.get((chunk, offer.region), add_owned)
-        data = self._buffers[slot][: self._received_bytes.pop(slot)]
         is_relayed = (chunk, offer.region) in self.relays
         reach_failpoint(
             "gradient.received",
-            arrays=[data],
+            arrays=[payload.data],
             step=offer.step,
             is_relayed=is_relayed,
-            is_packed=message.is_packed,
+            is_packed=payload.is_packed,
         )
-        self._check.add_checksum(self._ownership.get_parameter(chunk), message.checksum)
         chunks = [chunk] if offer.rows is None else offer.chunks
         if is_relayed or any(self._owned[number].is_in_accumulator for number in chunks):
             self.mixed_step = offer.step
-        expert_rows = self._ownership.get_expert_rows(chunk)
-        add_piece(offer, chunk, Payload(data, message.is_packed, expert_rows))
-        with self._monitor.lock:
-            self._free_slots.append(slot)
-            self._grant_slots()
+        add_piece(offer, chunk, payload)
 
     def _add_owned_piece(self, offer: GradientOffer, chunk: int, payload: Payload) -> None:
         piece = self._get_piece(chunk, offer.region)

@@ -56,7 +56,7 @@ def pack_piece(
 ) -> Packing:
     """Write `piece` to the start of `packed`, and zero it if `clears`.
 
-    Each expert has `expert_rows` rows of the parameter. That is 0 for other parameters.
+    Each expert has `expert_rows` rows of the parameter. That is 0 unless they are int64 sums.
     """
     if not (bands := _list_bands(piece, expert_rows)):
         return pack_integers(packed, piece, clears)
@@ -68,13 +68,13 @@ def pack_piece(
         _HEADER_FORMAT.pack_into(packed.data, offset, *header)
         offset = start + header.factor_bytes + header.residual_bytes
         total += checksum
-    return Packing(offset, (total + (1 << 63)) % (1 << 64) - (1 << 63))
+    return Packing(offset, total)
 
 
 def _list_bands(piece: Accumulator, expert_rows: int) -> list[Accumulator]:
     """Return the rows of each expert in `piece`, or nothing if factors cannot pay for them."""
     row_count = min(expert_rows, len(piece))
-    if piece.dtype != np.int64 or row_count * piece.shape[1] < MIN_FACTORED_ELEMENTS:
+    if row_count * piece.shape[1] < MIN_FACTORED_ELEMENTS:
         return []
     return [piece[row : row + row_count] for row in range(0, len(piece), row_count)]
 

@@ -17,6 +17,7 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Accumulator, ParameterShard
 from soapstone.graph.tensor import Region
 from soapstone.kernels.checksums import compute_integer_checksum
+from soapstone.kernels.constants import get_max_gradient_bytes
 from soapstone.program.exchange_routes import ExchangeRoutes, Hop
 from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.coverage import Coverage
@@ -228,41 +229,56 @@ class GradientSender:
             self._finish_piece(flush, chunk)
 
     def _handle_credit(self, peer: int, credit: GradientCredit) -> None:
-        self._packer.submit(partial(self._send_piece, peer, credit))
+        is_packed = self._routes.is_packed or (credit.offer, credit.chunks[0]) in self._rows
+        send = self._send_packed_pieces if is_packed else self._send_plain_piece
+        self._packer.submit(partial(send, peer, credit))
 
-    def _send_piece(self, peer: int, credit: GradientCredit) -> None:
-        rows = self._rows.pop((credit.offer, credit.chunk), None)
+    def _send_packed_pieces(self, peer: int, credit: GradientCredit) -> None:
+        """Pack the pieces of `credit` into one buffer, while the next one is certain to fit."""
+        if (buffer := self._free_buffers.get()) is None:
+            raise ConnectionError("the gradient sender is closed")
         clears = credit.offer not in self._retained_flushes
-        piece = rows.read_values(clears) if rows else self._pieces[credit.offer][credit.chunk]
-        if rows or self._routes.is_packed:
-            if (buffer := self._free_buffers.get()) is None:
-                raise ConnectionError("the gradient sender is closed")
-            expert_rows = self._ownership.get_expert_rows(credit.chunk)
-            byte_count, checksum = pack_piece(buffer, piece, expert_rows, clears)
-            on_sent = partial(self._free_buffers.put, buffer)
-            self._send_data(peer, credit, buffer[:byte_count], checksum, on_sent)
-            self._finish_piece(credit.offer, credit.chunk)
-        else:
-            on_sent = partial(self._packer.submit, partial(self._clear_piece, credit))
-            self._send_data(peer, credit, piece, compute_integer_checksum(piece), on_sent)
+        expert_rows = self._ownership.get_expert_rows(credit.chunks[0])
+        sizes: list[int] = []
+        checksum = 0
+        for chunk in credit.chunks:
+            rows = self._rows.pop((credit.offer, chunk), None)
+            piece = rows.read_values(clears) if rows else self._pieces[credit.offer][chunk]
+            free_bytes = buffer[sum(sizes) :]
+            if sizes and len(free_bytes) < get_max_gradient_bytes(piece.size, piece.itemsize):
+                break
+            packing = pack_piece(free_bytes, piece, expert_rows, clears)
+            sizes.append(packing.byte_count)
+            checksum += packing.checksum
+        message = GradientData(credit.slot, True, checksum % (1 << 64), sizes)
+        on_sent = partial(self._free_buffers.put, buffer)
+        self._send_data(peer, credit, message, buffer[: sum(sizes)], on_sent)
+        for chunk in credit.chunks[: len(sizes)]:
+            self._finish_piece(credit.offer, chunk)
+
+    def _send_plain_piece(self, peer: int, credit: GradientCredit) -> None:
+        piece = self._pieces[credit.offer][credit.chunks[0]]
+        message = GradientData(credit.slot, False, compute_integer_checksum(piece), [piece.nbytes])
+        clear = partial(self._clear_piece, credit.offer, credit.chunks[0])
+        self._send_data(peer, credit, message, piece, partial(self._packer.submit, clear))
 
     def _send_data(
         self,
         peer: int,
         credit: GradientCredit,
+        message: GradientData,
         data: NDArray[Any],
-        checksum: int,
         on_sent: Callable[[], None],
     ) -> None:
-        self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), checksum)
-        message = GradientData(credit.slot, data.dtype == np.uint8, checksum)
+        parameter = self._ownership.get_parameter(credit.chunks[0])
+        self._check.subtract_checksum(parameter, message.checksum)
         reach_failpoint("gradient.sending", arrays=[data], is_packed=message.is_packed)
         self._peers.send(peer, message, get_byte_views(data), on_sent)
 
-    def _clear_piece(self, credit: GradientCredit) -> None:
-        if credit.offer not in self._retained_flushes:
-            self._pieces[credit.offer][credit.chunk].fill(0)
-        self._finish_piece(credit.offer, credit.chunk)
+    def _clear_piece(self, flush: int, chunk: int) -> None:
+        if flush not in self._retained_flushes:
+            self._pieces[flush][chunk].fill(0)
+        self._finish_piece(flush, chunk)
 
     def _finish_piece(self, flush: int, chunk: int) -> None:
         with self._monitor.lock:

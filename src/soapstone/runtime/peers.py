@@ -57,7 +57,7 @@ class WeightRequest(_Message):
 
     `operator` is the number of the first operator that needs them. With `has_previous`, the sender
     has those of the step before, and a buffer for packed differences. Weights that may be packed or
-    rounded are requested one chunk at a time. A sender that `has_values` from an earlier
+    rounded must fit one such buffer. A sender that `has_values` from an earlier
     generation gets only their checksums and multipliers.
     """
 
@@ -71,13 +71,16 @@ class WeightRequest(_Message):
 
 
 class WeightData(_Message):
-    """The payload that `request` asked for, and the owner's checksum of each of its pieces."""
+    """The payload that `request` asked for, and for each of its pieces the owner's checksum.
+
+    A piece whose entry in `packed_sizes` is 0 travels whole.
+    """
 
     lane = 1
     request: int
     checksums: list[int]
-    multipliers: Multipliers | None
-    is_packed: bool
+    multipliers: list[Multipliers | None]
+    packed_sizes: list[int]
 
 
 class WeightAck(_Message):
@@ -121,7 +124,7 @@ class GradientOffer(_Message):
     """The sender has a sum over `block_count` token blocks for the part of `chunks` in `region`.
 
     With `rows`, all other rows of the parameter are zero. Those are then sent as one packed matrix,
-    on a credit for the first chunk, unless there are none. Otherwise each chunk has its own credit.
+    on a credit for the first chunk, unless there are none. Otherwise a credit names some chunks.
     """
 
     offer: int
@@ -134,20 +137,24 @@ class GradientOffer(_Message):
 
 
 class GradientCredit(_Message):
-    """The owner has reserved its receive buffer `slot` for one chunk of `offer`."""
+    """The owner has reserved its receive buffer `slot` for as many `chunks` of `offer` as fit."""
 
     offer: int
-    chunk: int
+    chunks: list[int]
     slot: int
 
 
 class GradientData(_Message):
-    """The integers for `slot`, whose sum is `checksum`: packed, or unchanged, row by row."""
+    """The integers for `slot`, whose sum is `checksum`: packed, or unchanged, row by row.
+
+    `sizes` has the bytes of each of the credit's first chunks. The others need another credit.
+    """
 
     lane = 1
     slot: int
     is_packed: bool
     checksum: int
+    sizes: list[int]
 
 
 class PolicyData(_Message):

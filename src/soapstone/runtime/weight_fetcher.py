@@ -4,7 +4,7 @@ import heapq
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import count
+from itertools import accumulate, count
 from operator import itemgetter
 from typing import Any, NamedTuple
 
@@ -20,6 +20,7 @@ from soapstone.kernels.checksums import compute_checksum, copy_with_checksums
 from soapstone.kernels.deltas import apply_deltas
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes, Hop
+from soapstone.runtime.delta_cache import PieceKey
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.owned_state import OwnedState
 from soapstone.runtime.ownership import ChunkPiece, Ownership
@@ -68,7 +69,7 @@ class Fetch:
 class _Source(NamedTuple):
     """The `pieces` of one request to `node`, which reach it through `relay_count` relays.
 
-    Those count `node` too. With `may_pack`, it is one piece, which may be `is_relayed` further.
+    Those count `node` too. With `is_relayed`, the requester passes their differences on.
     """
 
     node: int
@@ -80,7 +81,7 @@ class _Source(NamedTuple):
 
 @dataclass
 class _Target:
-    """Where the answer to a request goes: into `buffer` if it is packed, else into `matrices`."""
+    """Where the pieces of a request go: into `buffer` if they are packed, else into `matrices`."""
 
     fetch: Fetch
     request: WeightRequest
@@ -88,7 +89,13 @@ class _Target:
     matrices: list[NDArray[Any]]
     is_relayed: bool
     buffer: NDArray[np.uint8] | None = None
-    payload_bytes: int = 0
+
+    def split_buffer(self, sizes: list[int]) -> list[NDArray[np.uint8] | None]:
+        """Return the part of `buffer` for each of `sizes`, or None for a piece that is whole."""
+        return [
+            self.buffer[stop - size : stop] if size and self.buffer is not None else None
+            for size, stop in zip(sizes, accumulate(sizes), strict=True)
+        ]
 
 
 class WeightFetcher:
@@ -98,8 +105,9 @@ class WeightFetcher:
     such request holds one of `buffers`. They take turns among the owners, from the node's successor
     on, so that all owners send at a time. Without `buffers`, nothing is packed.
 
-    A request leaves one buffer free for each relay on its way. So the requests that relays wait
-    for always get one, and no cycle of waits can form.
+    A request for packed or rounded weights has as many pieces as fit a buffer. It leaves one buffer
+    free for each relay on its way. So the requests that relays wait for always get one, and no
+    cycle of waits can form.
 
     Weights of a quantized parameter come with their rows' `multipliers`, and stay bfloat16. Others
     that travel as bfloat16 are widened in their destination.
@@ -220,16 +228,23 @@ class WeightFetcher:
                     path = [Hop(node), *[Hop(owner)] * (not is_resident)]
                     while (source := path[-1].target) != owner:
                         path.append(self._routes.get_weight_hop(shard, piece.chunk, owner, source))
-                    is_staged = self._ownership.get_sent_encoding(piece.chunk) is not FLOAT32
-                    is_single = is_staged or has_deltas
                     is_relayed = has_deltas and path[1].child_count > 0
-                    key = path[1].target, len(path) - 2, is_relayed, piece.chunk * is_single
-                    groups[key].append(piece)
+                    groups[path[1].target, len(path) - 2, is_relayed].append(piece)
             self._sources[shard, is_resident] = [
-                _Source(source, sorted(pieces), relay_count, has_deltas, is_relayed)
-                for (source, relay_count, is_relayed, _), pieces in groups.items()
+                _Source(source, group, relay_count, has_deltas, is_relayed)
+                for (source, relay_count, is_relayed), pieces in groups.items()
+                for group in self._split_pieces(sorted(pieces), has_deltas)
             ]
         return self._sources[shard, is_resident]
+
+    def _split_pieces(self, pieces: list[ChunkPiece], has_deltas: bool) -> list[list[ChunkPiece]]:
+        """Return `pieces` in groups that fit a buffer, unless they need none."""
+        encoding = self._ownership.get_sent_encoding(pieces[0].chunk)
+        if encoding is FLOAT32 and not has_deltas:
+            return [pieces]
+        piece_bytes = max(piece.region.get_size_bytes(encoding) for piece in pieces)
+        size = self._server.buffer_bytes // piece_bytes
+        return [pieces[start : start + size] for start in range(0, len(pieces), size)]
 
     def _queue_request(self, node: int, relay_count: int, request: WeightRequest) -> None:
         with self._monitor.lock:
@@ -252,19 +267,20 @@ class WeightFetcher:
 
     def _get_buffers(self, message: WeightData, payload_bytes: int) -> list[memoryview]:
         target = self._targets[message.request]
-        if message.is_packed and target.buffer is not None:
-            target.payload_bytes = payload_bytes
-            return [target.buffer[:payload_bytes].data]
-        if self._is_widened(target):
-            return get_byte_views(get_upper_half(target.matrices[0]))
-        return [view for matrix in target.matrices for view in get_byte_views(matrix)]
+        arrays = (
+            list(map(get_upper_half, target.matrices))
+            if self._is_widened(target)
+            else target.matrices
+        )
+        parts = zip(target.split_buffer(message.packed_sizes), arrays, strict=True)
+        return [v for part, array in parts for v in get_byte_views(array if part is None else part)]
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
         target = self._targets.pop(message.request)
         if target.request.has_values:
             self._unpacker.submit(partial(self._confirm_values, peer, target, message))
-        elif message.is_packed or self._is_widened(target):
+        elif any(message.packed_sizes) or self._is_widened(target):
             self._unpacker.submit(partial(self._decode_payload, target, message))
         else:
             self._finish_request(target, message)
@@ -287,39 +303,35 @@ class WeightFetcher:
         if target.buffer is not None:
             self._free_buffers.append(target.buffer)
             self._send_queued_requests()
-        if message.multipliers:
-            self._multipliers.store_rows(
-                parameter, _get_rows(target.pieces[0]), message.multipliers
-            )
-        copies = list(map(WeightCopy, target.matrices, message.checksums))
-        fetch.copies += copies
+        fetch.copies += map(WeightCopy, target.matrices, message.checksums)
         fetch.pending_count -= 1
+        arrivals: dict[PieceKey, ServedPiece] = {}
+        for piece, matrix, checksum, multipliers in zip(
+            target.pieces, target.matrices, message.checksums, message.multipliers, strict=True
+        ):
+            if multipliers:
+                self._multipliers.store_rows(parameter, _get_rows(piece), multipliers)
+            arrivals[piece.chunk, region] = ServedPiece(fetch.step, matrix, checksum, multipliers)
         if fetch.is_resident:
-            self._server.add_arrivals(
-                {
-                    (piece.chunk, region): ServedPiece(
-                        fetch.step, matrix, checksum, message.multipliers
-                    )
-                    for piece, (matrix, checksum, _) in zip(target.pieces, copies, strict=True)
-                }
-            )
+            self._server.add_arrivals(arrivals)
         if not fetch.pending_count:
             self._monitor.notify()
 
     def _decode_payload(self, target: _Target, message: WeightData) -> None:
-        matrix = target.matrices[0]
-        if message.is_packed and target.buffer is not None:
-            is_rounded = self._ownership.get_sent_encoding(target.pieces[0].chunk) is BFLOAT16
-            data = target.buffer[: target.payload_bytes]
+        is_rounded = self._ownership.get_sent_encoding(target.pieces[0].chunk) is BFLOAT16
+        parts = target.split_buffer(message.packed_sizes)
+        for piece, matrix, data in zip(target.pieces, target.matrices, parts, strict=True):
+            if data is None:
+                if self._is_widened(target):
+                    convert_matrix(matrix, get_upper_half(matrix), is_serial=True)
+                continue
             if target.is_relayed:
-                key = target.pieces[0].chunk, target.request.region
+                key = piece.chunk, target.request.region
                 self._server.cache.store_entry(target.fetch.step, key, data)
             try:
                 apply_deltas(matrix, data, is_rounded)
             except ValueError as error:
                 raise CorruptionError(f"packed weights changed in memory: {error}") from None
-        else:
-            convert_matrix(matrix, get_upper_half(matrix), is_serial=True)
         with self._monitor.lock:
             self._finish_request(target, message)
 

@@ -92,6 +92,7 @@ class WeightServer:
     ) -> None:
         self.previous = previous
         self.cache = cache
+        self.buffer_bytes = min(map(len, staging), default=0)
         self.update_step: int | None = None
         self._peers = peers
         self._monitor = monitor
@@ -209,20 +210,27 @@ class WeightServer:
             for key in keys
         ]
         arrays = [] if request.has_values else [piece.matrix for piece in pieces]
+        packed_sizes = [0] * len(pieces)
         on_sent: Callable[[], None] | None = None
-        is_packed = False
         if buffer is not None:
-            if request.has_previous and (size := self._pack_piece(buffer, request.step, keys[0])):
-                arrays = [buffer[:size]]
-                is_packed = True
-                reach_failpoint("weights.packed", arrays=arrays, step=request.step)
-            elif arrays[0].dtype != encoding.dtype:
-                arrays = [np.ndarray(arrays[0].shape, encoding.dtype, buffer)]
-                convert_matrix(arrays[0], pieces[0].matrix, is_serial=True)
-                reach_failpoint("weights.rounded", arrays=arrays, step=request.step)
+            stop = 0
+            for index, matrix in enumerate(arrays):
+                start, stop = stop, stop + encoding.get_size_bytes(*matrix.shape)
+                part = buffer[start:stop]
+                if request.has_previous and (
+                    size := self._pack_piece(part, request.step, keys[index])
+                ):
+                    arrays[index] = part[:size]
+                    packed_sizes[index] = size
+                    reach_failpoint("weights.packed", arrays=[arrays[index]], step=request.step)
+                elif matrix.dtype != encoding.dtype:
+                    arrays[index] = part.view(encoding.dtype).reshape(matrix.shape)
+                    convert_matrix(arrays[index], matrix, is_serial=True)
+                    reach_failpoint("weights.rounded", arrays=[arrays[index]], step=request.step)
             on_sent = partial(self._release_staging, buffer)
         checksums = [piece.checksum for piece in pieces]
-        message = WeightData(request.request, checksums, pieces[0].multipliers, is_packed)
+        multipliers = [piece.multipliers for piece in pieces]
+        message = WeightData(request.request, checksums, multipliers, packed_sizes)
         payload = [view for array in arrays for view in get_byte_views(array)]
         self._peers.send(peer, message, payload, on_sent)
 

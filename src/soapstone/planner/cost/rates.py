@@ -42,6 +42,10 @@ CHECKSUM_SECONDS_PER_BYTE = 0.06e-9
 PACKED_GRADIENT_BYTES = 3.7
 """Bytes that one int64 gradient element takes on the network."""
 
+EXPERT_GRADIENT_BYTES = 2.0
+FACTOR_SECONDS_PER_ELEMENT = 0.7e-9
+"""The same for experts while their routing is uneven, and what their factors add to each side."""
+
 PACK_SECONDS_PER_ELEMENT = 1.0e-9
 """Time of the packing thread, and again of the adding thread."""
 
@@ -52,9 +56,12 @@ PACKED_GRID_BYTES = 1.3
 LOGGED_GRID_BYTES = 1.5
 """Bytes of an int8 job's gradient element: from one replica, and of all replicas in the log."""
 
-DELTA_SAVED_BYTES = 1.25
+DELTA_SAVED_BYTES = 1.5
 DELTA_SECONDS_PER_ELEMENT = 0.8e-9
 """What packing a weight as a difference saves at a learning rate of 3e-4, and its time a side."""
+
+PIECES_PER_MESSAGE = 2.5
+"""The mean number of pieces of one shard and peer in a packed message, if it can have several."""
 
 FLOAT_SAVED_BYTES = 4.5 / 8
 """What packing saves of each value that travels between two stages."""
@@ -126,13 +133,20 @@ class ElementFormat(NamedTuple):
     element_seconds: float
 
 
-def get_gradient_format(is_packed: bool, precision: Precision = Precision.FLOAT32) -> ElementFormat:
-    """Return the costs of the packed or plain sums of a matrix. Those of int8 are half as wide."""
+def get_gradient_format(
+    is_packed: bool, precision: Precision = Precision.FLOAT32, factored_fraction: float = 0.0
+) -> ElementFormat:
+    """Return the costs of the packed or plain sums of a matrix. Those of int8 are half as wide.
+
+    `factored_fraction` of the elements are in `Graph.expert_rows`.
+    """
     is_narrow = precision == Precision.INT8
     scale = 0.5 if is_narrow else 1.0
     if is_packed:
         element_bytes = PACKED_GRID_BYTES if is_narrow else PACKED_GRADIENT_BYTES
-        return ElementFormat(element_bytes, scale * PACK_SECONDS_PER_ELEMENT)
+        element_bytes += factored_fraction * (EXPERT_GRADIENT_BYTES - element_bytes)
+        factor_seconds = factored_fraction * FACTOR_SECONDS_PER_ELEMENT
+        return ElementFormat(element_bytes, scale * PACK_SECONDS_PER_ELEMENT + factor_seconds)
     return ElementFormat(scale * 8, scale * UNPACKED_SECONDS_PER_ELEMENT)
 
 

@@ -14,7 +14,7 @@ from soapstone.program.exchange_routes import ExchangeRoutes, Neighborhood
 from soapstone.program.lowering import Lowering
 
 _Totals = dict[int, list[float]]
-"""For each peer: the elements, gradient bytes, pieces, weight bytes and packable weights."""
+"""For each peer: the elements, gradient bytes, messages, weight bytes and packable weights."""
 
 _TOTAL_COUNT = 5
 
@@ -32,7 +32,12 @@ class ExchangeModel:
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
         self._routes = ExchangeRoutes(lowering)
         self._topology = lowering.strategy.gradient_exchange
-        self._format = rates.get_gradient_format(self._routes.is_packed, problem.job.precision)
+        self._format, self._dense_format, self._expert_format = (
+            rates.get_gradient_format(self._routes.is_packed, problem.job.precision, fraction)
+            for fraction in (problem.factored_fraction, 0.0, 1.0)
+        )
+        is_batched = self._routes.is_packed and self._graph.message_chunk_count > 1
+        self._later_piece_messages = 1 / rates.PIECES_PER_MESSAGE if is_batched else 1.0
         self._size_ratio = problem.gradient_size_ratio if self._routes.is_packed else 1.0
         self.flushed_bytes = 0.0
         self._has_deltas = lowering.strategy.has_weight_deltas
@@ -159,13 +164,17 @@ class ExchangeModel:
         totals: _Totals = defaultdict(lambda: [0.0] * _TOTAL_COUNT)
         for shard in shards:
             weight_bytes = self._graph.get_sent_encoding(shard.parameter).get_row_bytes(1)
+            is_factored = shard.parameter in self._graph.expert_rows
+            element_bytes, _ = self._expert_format if is_factored else self._dense_format
+            peers = set()
             for chunk, peer, element_count in self._list_pieces(shard):
                 if relay_source is not None:
                     peer = self._routes.get_gradient_hop(shard, chunk, peer, relay_source).target
                 total = totals[peer]
                 total[0] += element_count
-                total[1] += element_count * self._format.element_bytes
-                total[2] += 1
+                total[1] += element_count * element_bytes
+                total[2] += self._later_piece_messages if peer in peers else 1
+                peers.add(peer)
                 total[3] += element_count * weight_bytes
                 total[4] += element_count * bool(shard.parameter.columns)
         return totals
