@@ -20,7 +20,7 @@ from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.planning import find_plan
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.staggering import iterate_regular_pipelines
+from soapstone.planner.search.staggering import build_staggered_pipeline
 from soapstone.planner.simulator.step import simulate_step
 from soapstone.spec.cluster import Cluster, Node
 
@@ -74,7 +74,8 @@ def main() -> None:
     kernel_seconds = sample_seconds * options.global_batch / options.nodes
     print("| Plan | Stages | " + " | ".join(f"Deviation {d:.0%}" for d in DEVIATIONS) + " |")
     print("|---" * (2 + len(DEVIATIONS)) + "|")
-    regular = [("Regular", item) for item in iterate_regular_pipelines(problem, plan.strategy)]
+    staggered = build_staggered_pipeline(problem, plan.strategy)
+    regular = [("Regular", staggered)] if staggered else []
     for name, strategy in [("Searched for exact speeds", plan.strategy), *regular]:
         assembly = Assembler(problem, strategy).assemble({})
         cells = []

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from soapstone.planner.cost.losses import compute_lost_fraction
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.staggering import iterate_regular_pipelines
+from soapstone.planner.search.staggering import build_staggered_pipeline
 from soapstone.runtime.carryover import build_work_key
 from soapstone.spec.job import PlanConstraints
 from tests.support.planning import (
@@ -139,7 +139,7 @@ def test_overlapping_groups_keep_two_replicas_in_each_stage(lost_node):
     job = describe_job(layer_count=8, batch_size=48)
     cluster = describe_cluster(13)
     two_groups = build_two_groups(job, cluster, 6).strategy
-    *_, strategy = iterate_regular_pipelines(Problem(job, cluster), two_groups)
+    strategy = build_staggered_pipeline(Problem(job, cluster), two_groups)
     previous = build_plan(job, cluster, strategy)
     survivors = [node for index, node in enumerate(cluster.nodes) if index != lost_node]
     plan = plan_job(job, cluster.select_nodes(survivors), previous=previous, keeps_stages=True)

@@ -1,4 +1,4 @@
-"""Pipelines of equal stages, on separate or on overlapping groups of nodes."""
+"""Pipelines of equal stages, on overlapping groups of nodes."""
 
 import copy
 from collections import defaultdict
@@ -10,20 +10,21 @@ from soapstone.planner.assembly import Assembler
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.problem import Problem
 from soapstone.planner.search import finalists
-from soapstone.planner.search.staggering import iterate_regular_pipelines
+from soapstone.planner.search.staggering import build_staggered_pipeline
 from soapstone.planner.simulator.step import simulate_step
 from soapstone.program.checker import check_strategy
 from soapstone.spec.plan import Split, Stage, Strategy
+from soapstone.spec.precision import Precision
 from tests.support.planning import describe_cluster, describe_job
 
 
-def build_groups(problem, group_count, recompute=False):
+def build_groups(problem, group_count):
     """Return a pipeline with equally many operators on each of `group_count` separate groups."""
     operator_count = len(problem.graph.operators)
     size = len(problem.hardware) // group_count
     stages = [
         Stage(
-            (Split(recompute=recompute),) * len(range(index, operator_count, group_count)),
+            (Split(),) * len(range(index, operator_count, group_count)),
             tuple((node,) for node in range(index * size, (index + 1) * size)),
             defer_weight_gradients=True,
         )
@@ -40,40 +41,35 @@ def list_stages_by_node(strategy):
     return stages
 
 
-@pytest.mark.parametrize(("node_count", "windows"), [(4, []), (12, [2]), (24, [1, 2]), (60, [1])])
-def test_each_node_takes_consecutive_stages(node_count, windows):
+@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("node_count", [12, 24])
+def test_each_node_takes_consecutive_stages(node_count, precision):
+    job = describe_job(layer_count=10, precision=precision)
+    problem = Problem(job, describe_cluster(node_count))
+    strategy = build_staggered_pipeline(problem, build_groups(problem, 2))
+    check_strategy(problem.job, problem.graph, strategy, node_count)
+    stages = list_stages_by_node(strategy)
+    assert len(stages) == node_count
+    assert max(row[-1] - row[0] + 1 for row in stages.values()) == 2
+
+
+@pytest.mark.parametrize("node_count", [4, 60])
+def test_groups_overlap_neither_with_few_nodes_nor_with_many_for_each_layer(node_count):
     problem = Problem(describe_job(layer_count=10), describe_cluster(node_count))
-    strategies = list(iterate_regular_pipelines(problem, build_groups(problem, 2)))
-    assert len(strategies) == len(windows)
-    for strategy, window in zip(strategies, windows, strict=True):
-        check_strategy(problem.job, problem.graph, strategy, node_count)
-        stages = list_stages_by_node(strategy)
-        assert len(stages) == node_count
-        assert max(row[-1] - row[0] + 1 for row in stages.values()) == window
-
-
-def test_the_embedding_of_a_memory_bound_pipeline_shares_its_nodes_only_with_attention():
-    problem = Problem(describe_job(layer_count=10), describe_cluster(60))
-    recomputing = build_groups(problem, 2, recompute=True)
-    (strategy,) = iterate_regular_pipelines(problem, recomputing, is_memory_bound=True)
-    check_strategy(problem.job, problem.graph, strategy, 60)
-    assert len(strategy.stages) == 12
-    assert not any(split.recompute for stage in strategy.stages for split in stage.splits)
-    last_operator = problem.graph.operators[len(strategy.stages[0].splits) - 1]
-    assert last_operator.name == "layers.0.attention.residual"
+    assert build_staggered_pipeline(problem, build_groups(problem, 2)) is None
 
 
 def test_a_fast_node_takes_more_stages_and_a_slow_one_fewer():
     cores = [2] * 5 + [6, 2, 1] + [2] * 6
     problem = Problem(describe_job(layer_count=10), describe_cluster(14, cores=cores))
-    (strategy,) = iterate_regular_pipelines(problem, build_groups(problem, 2))
+    strategy = build_staggered_pipeline(problem, build_groups(problem, 2))
     stages = list_stages_by_node(strategy)
     assert len(stages[5]) > len(stages[6]) > len(stages[7]) == 1
 
 
 def test_overlapping_groups_pass_the_work_of_a_slow_node_on_to_other_stages():
     problem = Problem(describe_job(layer_count=8, batch_size=96), describe_cluster(12))
-    (strategy,) = iterate_regular_pipelines(problem, build_groups(problem, 4))
+    strategy = build_staggered_pipeline(problem, build_groups(problem, 4))
     assembly = Assembler(problem, strategy).assemble({})
     slowed = copy.copy(problem)
     speeds = [100.0] * 12
@@ -86,7 +82,7 @@ def test_overlapping_groups_pass_the_work_of_a_slow_node_on_to_other_stages():
 
 def test_three_nodes_have_no_regular_pipeline_for_one_layer_and_a_large_head():
     problem = Problem(describe_job(layer_count=1), describe_cluster(3))
-    assert not list(iterate_regular_pipelines(problem, build_groups(problem, 2)))
+    assert build_staggered_pipeline(problem, build_groups(problem, 2)) is None
 
 
 def test_a_memory_bound_pipeline_is_also_simulated_with_all_micro_batches_in_slices(monkeypatch):

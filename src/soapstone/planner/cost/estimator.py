@@ -32,8 +32,11 @@ _BOUND_WEIGHT = 0.98
 _QUEUE_NORM = 3
 """Two limits on a pace combine in this norm, since queues form before either binds."""
 
-_SLICED_SLOT_RATIO = 1.45
-"""Slices of input gradients keep their temporary tensors in the slot."""
+_SLICED_SLOT_RATIO = 0.8
+"""Slices of input gradients keep their temporary tensors in gradient frames, not in the slot."""
+
+_GRADIENT_FRAME_RATIO = 0.65
+"""The size of such a frame over that of a slot without slices."""
 
 _QUEUEING_FRACTION = 0.5
 """A task waits for this part of what would remain of another, if tasks arrived at random."""
@@ -93,6 +96,7 @@ class _Estimator:
             self._shares[-1] = count / loads.groups.replica_count[-1]
         self._slicing = self._choose_slicing()
         if any(self._slicing[0][1:]):
+            loads.resident_bytes += _GRADIENT_FRAME_RATIO * loads.slot_bytes
             loads.slot_bytes *= _SLICED_SLOT_RATIO
             loads.transfer_seconds /= self._slicing[1]
         self._work_seconds = self._shares * loads.busy_seconds.sum(axis=0)
@@ -276,7 +280,7 @@ class _Estimator:
         replica_count = int(groups.replica_count.sum())
         has_laps = len(layout.stages) >= 2 * len(groups.width)
         counts = [count_sliced(self._count, replica_count, has_laps)]
-        if not counts[0] or groups.width.max() > 1:
+        if not counts[0] or self._loads.groups.width[:-1].max(initial=1) > 1:
             return [], 0, 1.0
         if self._loads.is_deferred.all():
             counts.append(count_backward_sliced(self._count, replica_count))

@@ -15,8 +15,9 @@ from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.memory.slots import count_backward_sliced
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Candidate, Explorer
+from soapstone.planner.search.layer_pipelines import PipelineBuilder
 from soapstone.planner.search.space import BASELINE_NAMES, SearchName
-from soapstone.planner.search.staggering import iterate_regular_pipelines
+from soapstone.planner.search.staggering import build_staggered_pipeline
 from soapstone.planner.search.styles import StyleSearch
 from soapstone.planner.simulator.folding import get_fold_factor
 from soapstone.planner.simulator.step import Simulation, simulate_step
@@ -36,6 +37,11 @@ _FEW_NODE_GAIN = 0.05
 
 _MAX_COST_RATIO = 1.3
 """A candidate whose estimate exceeds this multiple of the best simulated step is not simulated."""
+
+_MAX_PIPELINE_RATIO = 1.15
+"""The same for a pipeline of whole layers, over the best estimate, which is usually too fast."""
+
+_MAX_REGULAR_SECONDS = MAX_DEFAULT_SEARCH_SECONDS / 2
 
 _MIN_PROGRESS = 0.01
 _MAX_STALLED_ESTIMATE_SECONDS = 2.0
@@ -164,7 +170,9 @@ class _Search:
         problem = self._problem
         default_seconds = MIN_SEARCH_SECONDS
         cost, progress_effort = inf, 0.0
-        while explorer.explore(min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
+        pipeline = self._find_layer_pipeline()
+        start_effort = explorer.effort
+        while explorer.explore(start_effort + min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
             if not self._has_time(max(explorer.effort, get_effort(problem, first)), seconds):
                 return
@@ -176,10 +184,16 @@ class _Search:
             default_seconds = get_default_seconds(problem, first.estimate.step_seconds)
             if explorer.builder.is_baseline:
                 default_seconds = min(default_seconds / 4, _BASELINE_SEARCH_SECONDS)
-        for candidate in iterate_attempts(explorer, self._errors):
+        if pipeline and self._is_competitive(pipeline):
+            if not self._has_time(get_effort(problem, pipeline), seconds):
+                return
+            self._simulate_candidate(candidate := pipeline)
+        is_settled = self._is_quick and self.best is not None
+        for candidate in () if is_settled else iterate_attempts(explorer, self._errors):
             if not self._has_time(get_effort(problem, candidate), seconds):
                 return
-            if self._simulate_candidate(candidate):
+            is_simulated = self.best is not None and candidate is self._best_candidate
+            if is_simulated or self._simulate_candidate(candidate):
                 break
         if self.best is None:
             raise build_fit_error(problem, self._errors.values())
@@ -189,7 +203,9 @@ class _Search:
             self._simulate_unequal_shards(candidate)
         stalled_seconds = _MAX_STALLED_SECONDS if self._is_quick else inf
         seconds = default_seconds if seconds is None else seconds
-        if not (explorer.builder.is_baseline or self._simulate_regular(candidate, seconds)):
+        if not (
+            explorer.builder.is_baseline or self._simulate_regular(candidate, pipeline, seconds)
+        ):
             return
 
         def has_effort(candidate: Candidate) -> bool:
@@ -277,39 +293,79 @@ class _Search:
             self._best_cost = seconds * candidate.penalty
         return True
 
-    def _simulate_regular(self, candidate: Candidate, seconds: float) -> bool:
-        """Try the regular pipelines for `candidate`. Return False if `seconds` end before them."""
+    def _find_layer_pipeline(self) -> Candidate | None:
+        """Return a pipeline of whole layers, unless the job excludes it or it takes too long."""
+        if self._explorer.builder.is_baseline or self._problem.job.plan != PlanConstraints():
+            return None
+        pipeline = PipelineBuilder(self._explorer).find_candidate()
+        is_short = pipeline and get_effort(self._problem, pipeline) <= _MAX_REGULAR_SECONDS
+        return pipeline if is_short else None
+
+    def _is_competitive(self, pipeline: Candidate) -> bool:
+        best_seconds = self._explorer.list_ranked()[0].estimate.step_seconds
+        return pipeline.estimate.step_seconds < _MAX_PIPELINE_RATIO * best_seconds
+
+    def _simulate_regular(
+        self, candidate: Candidate, pipeline: Candidate | None, seconds: float
+    ) -> bool:
+        """Try staggered groups, and `pipeline` if `candidate` lacks slots.
+
+        Return False if `seconds` end before them.
+        """
         problem = self._problem
         if problem.job.plan != PlanConstraints():
             return True
-        strategy = candidate.layout.build_strategy(problem.hardware)
-        count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
-        # The best of many other finalists has partly been lucky with the assumed speeds.
-        penalty = candidate.penalty - problem.hardware.speed_deviation / 6
+        variants: list[tuple[Candidate, Strategy, Schedule | None]] = []
         is_memory_bound = candidate.estimate.is_memory_bound
+        if pipeline and is_memory_bound:
+            strategy = pipeline.layout.build_strategy(problem.hardware)
+            variants += self._list_sliced(pipeline, strategy)
+            variants += [(pipeline, strategy, None)] * (pipeline.key not in self._tried)
+        strategy = candidate.layout.build_strategy(problem.hardware)
+        if staggered := build_staggered_pipeline(problem, strategy):
+            # The best of many other finalists has partly been lucky with the assumed speeds.
+            parent = candidate._replace(
+                penalty=candidate.penalty - problem.hardware.speed_deviation / 6
+            )
+            variants += self._list_sliced(parent, staggered) if is_memory_bound else ()
+            variants.append(
+                (self._count_tasks(parent, staggered, parent.estimate.slice_count), staggered, None)
+            )
         # Long simulations pay only if slots are scarce, where estimates err most.
-        max_effort = MAX_DEFAULT_SEARCH_SECONDS / (2 if is_memory_bound else 10)
-        for pipeline in iterate_regular_pipelines(problem, strategy, is_memory_bound):
-            groups = {stage.replicas for stage in pipeline.stages}
-            variants: list[tuple[Schedule | None, int]] = [(None, candidate.estimate.slice_count)]
-            slice_count = len(list_slices(problem.job, problem.graph, pipeline))
-            node_count = len(set().union(*groups))
-            if is_memory_bound and slice_count and not count_backward_sliced(count, node_count):
-                # Slices shorten the time for which a micro-batch holds its scarce slots.
-                slices = Schedule(count, sliced_count=count, backward_sliced_count=count)
-                variants.insert(0, (slices, 2 * count * (slice_count - 1)))
-            for schedule, added_count in variants:
-                task_count = (len(Phase) * count + added_count) * len(pipeline.stages)
-                task_count //= get_fold_factor(
-                    problem.hardware, groups, task_count, count, added_count > 0
-                )
-                resized = candidate._replace(task_count=task_count, penalty=penalty)
-                if (effort := get_effort(problem, resized)) > max_effort:
-                    continue
-                if self._explorer.effort + self._effort + effort > seconds:
-                    return False
-                self._simulate_candidate(resized, pipeline, schedule)
+        max_effort = _MAX_REGULAR_SECONDS / (1 if is_memory_bound else 5)
+        for variant in variants:
+            if (effort := get_effort(problem, variant[0])) > max_effort:
+                continue
+            if self._explorer.effort + self._effort + effort > seconds:
+                return False
+            self._simulate_candidate(*variant)
         return True
+
+    def _list_sliced(
+        self, candidate: Candidate, strategy: Strategy
+    ) -> list[tuple[Candidate, Strategy, Schedule | None]]:
+        """Return `strategy` with all micro-batches in slices, unless it has or can have none.
+
+        Slices shorten the time for which a micro-batch holds its scarce slots.
+        """
+        problem = self._problem
+        count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
+        slice_count = len(list_slices(problem.job, problem.graph, strategy))
+        replicas = {nodes for stage in strategy.stages for nodes in stage.replicas}
+        if not slice_count or count_backward_sliced(count, len(replicas)):
+            return []
+        slices = Schedule(count, sliced_count=count, backward_sliced_count=count)
+        resized = self._count_tasks(candidate, strategy, 2 * count * (slice_count - 1))
+        return [(resized, strategy, slices)]
+
+    def _count_tasks(self, candidate: Candidate, strategy: Strategy, added_count: int) -> Candidate:
+        """Return `candidate` with the tasks of `strategy`, and `added_count` more in each stage."""
+        problem = self._problem
+        count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
+        groups = {stage.replicas for stage in strategy.stages}
+        task_count = (len(Phase) * count + added_count) * len(strategy.stages)
+        task_count //= get_fold_factor(problem.hardware, groups, task_count, count, added_count > 0)
+        return candidate._replace(task_count=task_count)
 
     def _simulate_unequal_shards(self, candidate: Candidate) -> None:
         """Try tensor splits in which fast ranks get more shards, if few samples leave no other way.
