@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from soapstone.models.build import build_graph
+from soapstone.runtime.delta_cache import DeltaCache
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
@@ -21,14 +22,19 @@ class RecordingMesh:
     def __init__(self):
         self.receivers = []
 
-    def send(self, peer, *_):
+    def send(self, peer, lane, header, payload, on_sent):
         self.receivers.append(peer)
+        if on_sent:
+            on_sent()
 
 
-@pytest.mark.parametrize(("window_chunks", "expected_count"), [(10, 10), (1, 4)])
+@pytest.mark.parametrize(
+    ("window_chunks", "is_packed", "expected_count"), [(10, False, 10), (1, False, 4), (4, True, 8)]
+)
 def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
-    tmp_path, window_chunks, expected_count
+    tmp_path, window_chunks, is_packed, expected_count
 ):
+    """A packed answer has half of the chunk's bytes."""
     graph = build_graph(build_tiny_job(tmp_path))
     monitor = Monitor()
     mesh = RecordingMesh()
@@ -39,13 +45,16 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     ownership = Ownership(graph, [OWNER] * len(graph.chunks))
     state = SimpleNamespace(weights={0: weights}, multipliers={})
     work = []
-    exchange = WeightServer(
-        peers, monitor, ownership, state, {}, None, [], window, SimpleNamespace(submit=work.append)
-    )
+    cache = DeltaCache(np.empty(weights.nbytes, np.uint8))
+    cache.store_entry(0, (0, region), np.zeros(weights.nbytes // 2, np.uint8))
+    staging = [np.empty(weights.nbytes, np.uint8) for _ in range(4)]
+    packer = SimpleNamespace(submit=work.append)
+    exchange = WeightServer(peers, monitor, ownership, state, {}, cache, staging, window, packer)
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):
-        peers.handle_message(peer, msgspec.msgpack.encode(WeightRequest(7, 0, [0], region)))
+        request = WeightRequest(7, 0, [0], region, has_previous=is_packed)
+        peers.handle_message(peer, msgspec.msgpack.encode(request))
     exchange.publish_chunks(0, 0)
     for acknowledged_count, peer in enumerate(expected_order):
         while work:

@@ -30,13 +30,16 @@ from soapstone.runtime.row_multipliers import encode_multipliers
 
 
 class Window(NamedTuple):
-    """More than `byte_count` unpacked bytes are unacknowledged only in `message_count` messages."""
+    """More than `byte_count` bytes are unacknowledged only in `message_count` messages.
+
+    An answer counts with its whole weights until it is packed.
+    """
 
     byte_count: int
     message_count: int
 
 
-DEFAULT_WINDOW, UPLINK_WINDOW = Window(8 << 20, 4), Window(1 << 20, 2)
+DEFAULT_WINDOW, UPLINK_WINDOW = Window(8 << 20, 4), Window(2 << 20, 2)
 """The default overflows the queue of a saturated uplink (journal/saturated-uplinks.md)."""
 
 
@@ -232,7 +235,15 @@ class WeightServer:
         multipliers = [piece.multipliers for piece in pieces]
         message = WeightData(request.request, checksums, multipliers, packed_sizes)
         payload = [view for array in arrays for view in get_byte_views(array)]
+        if any(packed_sizes):
+            self._resize_answer((peer, request.request), sum(map(len, payload)))
         self._peers.send(peer, message, payload, on_sent)
+
+    def _resize_answer(self, key: tuple[int, int], byte_count: int) -> None:
+        with self._monitor.lock:
+            self._window_bytes += byte_count - self._unacknowledged_bytes[key]
+            self._unacknowledged_bytes[key] = byte_count
+            self._serve_requests()
 
     def _pack_piece(self, buffer: NDArray[np.uint8], step: int, key: PieceKey) -> int:
         """Write the differences of `step` to `buffer`. Return their size, or 0 without any."""
