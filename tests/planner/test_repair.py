@@ -81,7 +81,7 @@ def test_a_large_cluster_chooses_new_owners_for_a_new_shape(monkeypatch):
     job = describe_job(batch_size=48)
     previous = plan_job(job, describe_cluster(8), "tensor")
     cluster = describe_cluster(7)
-    monkeypatch.setattr(repair, "_LARGE_NODE_COUNT", 6)
+    monkeypatch.setattr(repair, "LARGE_NODE_COUNT", 6)
     plan = plan_job(job, cluster, previous=previous)
     assert plan.owners == build_plan(job, cluster, plan.strategy).owners
 

@@ -1,5 +1,7 @@
 """A repair for workers with kept work changes only the replicas."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from soapstone.planner.problem import Problem
 from soapstone.planner.search.staggering import build_staggered_pipeline
 from soapstone.runtime.carryover import build_work_key
 from soapstone.spec.job import PlanConstraints
+from soapstone.spec.plan import Stage
 from tests.support.planning import (
     build_two_groups,
     describe_cluster,
@@ -76,6 +79,27 @@ def test_a_stage_without_a_replica_gets_one_from_another_stage():
     assert len(list_keeping_nodes(previous, plan)) == 6
 
 
+@pytest.mark.parametrize("keeps_stages", [True, False])
+@pytest.mark.parametrize("lost_indices", [range(18), range(1, 72, 4), range(3, 21)])
+def test_a_large_plan_stays_balanced_after_a_loss_in_several_stages(lost_indices, keeps_stages):
+    job = describe_job(layer_count=8, batch_size=504)
+    cluster = describe_cluster(72)
+    strategy = plan_job(job, describe_cluster(1), "data").strategy
+    splits = strategy.stages[0].splits
+    cuts = [len(splits) * index // 8 for index in range(9)]
+    stages = tuple(
+        Stage(splits[start:stop], tuple((9 * index + replica,) for replica in range(9)))
+        for index, (start, stop) in enumerate(pairwise(cuts))
+    )
+    strategy = replace(strategy, stages=stages, micro_batch_tokens=job.max_sample_tokens)
+    previous = build_plan(job, cluster, strategy)
+    nodes = [node for index, node in enumerate(cluster.nodes) if index not in lost_indices]
+    plan = plan_job(job, cluster.select_nodes(nodes), previous=previous, keeps_stages=keeps_stages)
+    assert len(list_keeping_nodes(previous, plan)) >= len(nodes) - len(lost_indices)
+    assert plan.predicted.step_seconds < 1.1 * 72 / len(nodes) * previous.predicted.step_seconds
+    assert plan.strategy.retains_gradients
+
+
 def test_a_plan_with_one_micro_batch_for_each_replica_is_repaired_instead():
     strategy = plan_job(JOB, describe_cluster(8), "data").strategy
     strategy = replace(strategy, micro_batch_tokens=6 * JOB.max_sample_tokens)
@@ -122,7 +146,7 @@ def test_frequent_losses_turn_a_pipeline_into_one_stage_that_retains_gradients(p
     [
         (0.05, JOB, {}),
         (1, replace(JOB, plan=PlanConstraints(stages=2)), {}),
-        (1, JOB, {"memory_bytes": 570 << 20}),
+        (1, JOB, {"memory_bytes": 650 << 20}),
         (1, JOB, {"network_gbit_s": 0.2}),
     ],
     ids=["rare losses", "required stages", "scarce memory", "slow links"],

@@ -18,7 +18,7 @@ from soapstone.planner.fit_check import FitCheck
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error, check_totals
 from soapstone.planner.node_sets import list_worker_sets, try_node_sets
 from soapstone.planner.problem import Problem
-from soapstone.planner.replan.repair import list_remaining_owners, repair_plan
+from soapstone.planner.replan.repair import LARGE_NODE_COUNT, list_remaining_owners, repair_plan
 from soapstone.planner.replan.resize import resize_plan
 from soapstone.planner.replan.single_stage import find_single_stage
 from soapstone.planner.search.finalists import Finalist, search_strategy, simulate_strategy
@@ -74,7 +74,7 @@ def plan_job(
 
     With `previous`, chunks stay with the owners that remain, and `search` starts from that plan.
     The predicted step time is then the estimator's, because a job is waiting for the plan.
-    If it `keeps_stages`, only the replicas change, unless that would waste too many nodes, or
+    If it `keeps_stages` or is large, only the replicas change, unless that wastes many nodes, or
     frequent losses make a single stage faster. A first search that `is_quick` ends once it stalls.
     """
     if previous is None:
@@ -86,7 +86,8 @@ def plan_job(
         owners = list_remaining_owners(problem, previous)
         finalist = _draw_finalist(problem, Random(search_seed), owners)
         return _build_result(problem, finalist, time.perf_counter() - start_time).plan
-    may_resize = keeps_stages and strategy_name in ("search", "data")
+    is_large = strategy_name == "search" and previous.node_count > LARGE_NODE_COUNT
+    may_resize = is_large or (keeps_stages and strategy_name in ("search", "data"))
     repair = resize_plan(problem, previous) if may_resize else None
     if repair and strategy_name == "search":
         repair = find_single_stage(problem, previous, repair.step_seconds) or repair

@@ -22,7 +22,8 @@ from soapstone.spec.plan import Plan, Stage
 
 _MAX_SEARCH_SECONDS = 3.0
 _TOLERATED_SLOWDOWN = 1.1
-_LARGE_NODE_COUNT = 64
+LARGE_NODE_COUNT = 64
+"""On more nodes, even a short search takes many seconds, and rarely beats the previous stages."""
 
 _RECUT_PENALTY, _RESHAPE_PENALTY = 1.02, 1.15
 """New cuts and new shapes either move the state or send more than their estimates assume."""
@@ -75,7 +76,7 @@ def repair_plan(problem: Problem, previous: Plan, name: SearchName) -> Repair:
     for layout, _, estimate, *_ in iterate_attempts(explorer, errors):
         is_reshaped = name == "search" and layout not in kept
         # In a large cluster, few owners would compute with their chunks, which can double the step.
-        keeps_owners = not is_reshaped or len(problem.hardware) <= _LARGE_NODE_COUNT
+        keeps_owners = not is_reshaped or len(problem.hardware) <= LARGE_NODE_COUNT
         try:
             strategy = layout.build_strategy(problem.hardware)
             assembler = Assembler(problem, strategy, slices if layout in kept else None)

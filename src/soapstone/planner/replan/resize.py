@@ -41,8 +41,7 @@ def resize_plan(problem: Problem, previous: Plan) -> Repair | None:
         return None
     groups = _Groups(problem, previous)
     groups.add_replicas()
-    while groups.move_replica():
-        pass
+    groups.move_replicas()
     node_fraction = min(1.0, len(problem.hardware) / previous.node_count)
     speedup = groups.compute_step_rate() / groups.previous_rate
     if speedup < _MIN_EFFICIENCY * node_fraction:
@@ -138,8 +137,7 @@ class _Groups:
 
     def add_replicas(self) -> None:
         """Give free nodes to the slowest stages, while a micro-batch is left for them."""
-        used = {node for group in self.roles for node in group}
-        free = [node for node in self._nodes if node not in used]
+        free = self._list_free_nodes()
         while roles := [role for role in self._known_roles if self._can_grow(role, len(free))]:
             rates = self._compute_stage_rates()
             role = min(roles, key=lambda role: sorted(rates[list(role)]))
@@ -147,19 +145,35 @@ class _Groups:
             self.roles[tuple(free[:width])] = role
             del free[:width]
 
-    def move_replica(self) -> bool:
-        """Move one replica to the slowest stage if that pays, and return whether it did."""
-        roles = self.roles
-        best_roles = roles
+    def move_replicas(self) -> None:
+        """Move the fewest replicas that give the highest rate, if that pays.
+
+        Several stages may be equally slow, so a single move need not raise the rate.
+        """
+        best_roles = self.roles
         best_rate = _MIN_MOVE_GAIN * self.compute_rate()
-        for group in {role: group for group, role in roles.items()}.values():
-            self.roles = {other: role for other, role in roles.items() if other != group}
-            self.add_replicas()
-            if self.compute_rate() > best_rate:
-                best_roles = self.roles
-                best_rate = self.compute_rate()
+        while self._move_replica():
+            if (rate := self.compute_rate()) > best_rate:
+                best_roles, best_rate = self.roles, rate
         self.roles = best_roles
-        return best_roles is not roles
+
+    def _move_replica(self) -> bool:
+        """Give the slowest stage nodes of the fastest, and return whether the rates are better."""
+        rates = self._compute_stage_rates()
+        counts = Counter(self.roles.values())
+        replica_rates = {role: rates[list(role)].min() / count for role, count in counts.items()}
+        self.roles = dict(self.roles)
+        width = self._widths[rates.argmin()]
+        while self.roles and len(self._list_free_nodes()) < width:
+            role = max(+counts, key=lambda role: replica_rates[role] * (counts[role] - 1))
+            counts[role] -= 1
+            del self.roles[next(g for g in reversed(self.roles) if self.roles[g] == role)]
+        self.add_replicas()
+        return sorted(self._compute_stage_rates()) > sorted(rates)
+
+    def _list_free_nodes(self) -> list[int]:
+        used = {node for group in self.roles for node in group}
+        return [node for node in self._nodes if node not in used]
 
     def _can_grow(self, role: Role, free_count: int) -> bool:
         replica_count = sum(role[0] in other for other in self.roles.values())
