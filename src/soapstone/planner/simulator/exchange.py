@@ -73,7 +73,8 @@ class ExchangeModel:
             for senders, totals in parts or self._route_pieces(kind, shards, nodes):
                 if kind in (UseKind.FETCH, UseKind.GATHER):
                     is_packed = self._has_deltas and kind == UseKind.FETCH and not is_by_row
-                    self._add_fetch(usage, senders, totals, is_packed)
+                    copy_count = len(self._routes.get_neighborhoods(shards[0], False))
+                    self._add_fetch(usage, senders, totals, is_packed, copy_count)
                 else:
                     self._add_flush(usage, senders, totals)
             if kind == UseKind.FETCH:
@@ -180,9 +181,12 @@ class ExchangeModel:
         return totals
 
     def _add_fetch(
-        self, usage: Usage, nodes: Sequence[int], totals: _Totals, is_packed: bool
+        self, usage: Usage, nodes: Sequence[int], totals: _Totals, is_packed: bool, copy_count: int
     ) -> None:
-        """Charge the fetching of the same pieces by each of `nodes`."""
+        """Charge the fetching of the same pieces by each of `nodes`.
+
+        An owner packs them once for all `copy_count` nodes that have them.
+        """
         added_bytes, element_seconds = rates.get_weight_format(0.0, is_packed)
         transfers = {
             peer: (size + packable * added_bytes, count)
@@ -191,7 +195,9 @@ class ExchangeModel:
         self._hardware.add_collective(usage, nodes, transfers, is_outbound=False)
         if is_packed:
             seconds = {peer: total[4] * element_seconds for peer, total in totals.items()}
-            self._add_thread_times(usage, nodes, seconds, "adder", "packer")
+            self._add_thread_times(
+                usage, nodes, seconds, "adder", "packer", 1 / max(1, copy_count - 1)
+            )
 
     def _add_preparation(
         self, usage: Usage, nodes: Sequence[int], shards: Iterable[ParameterShard]
@@ -226,14 +232,20 @@ class ExchangeModel:
         seconds: dict[int, float],
         node_thread: str,
         peer_thread: str,
+        peer_share: float = 1.0,
     ) -> None:
-        """Charge `seconds[peer]` to two `NodeResources`, for each node's exchange with `peer`."""
+        """Charge `seconds[peer]` to two `NodeResources`, for each node's exchange with `peer`.
+
+        The peer gets only `peer_share` of that.
+        """
         hardware = self._hardware
         members = set(nodes)
         total_seconds = sum(seconds.values())
         charges = [(node, node_thread, total_seconds - seconds.get(node, 0.0)) for node in nodes]
         for peer, value in seconds.items():
-            charges.append((peer, peer_thread, value * (len(nodes) - (peer in members))))
+            charges.append(
+                (peer, peer_thread, peer_share * value * (len(nodes) - (peer in members)))
+            )
         for node, name, value in charges:
             thread = getattr(hardware.node_resources[node], name)
             hardware.add_thread_time(usage, node, thread, hardware.scale_seconds(node, value))
