@@ -94,6 +94,7 @@ def report_attention(repeat_count: int, precision: Precision) -> None:
             scale=size**-0.5,
             mean_sample_tokens=lengths[0],
             precision=precision,
+            is_compensated=precision == Precision.INT8,
         )
         peaks: list[float] = []
         passes = [*bind_passes(operator, lengths), partial(record_peak, peaks)]

@@ -32,14 +32,13 @@ from soapstone.spec.mode import Mode
 from soapstone.spec.precision import Precision
 from tests.support.sharding import build_batch
 
-SAMPLE_TOKENS = 2048
 
-
-def build_operator(config, precision):
-    """Return the `Experts` of a qwen3_moe `config`."""
+def build_operator(config, precision, sample_tokens):
+    """Return the `Experts` of a qwen3_moe or olmoe `config`."""
     hidden = build_dimension("hidden", config["hidden_size"], 512)
     expert_count = config["num_experts"]
-    rows = build_expert_dimension("experts", expert_count, config["moe_intermediate_size"], 512)
+    width = config.get("moe_intermediate_size") or config["intermediate_size"]
+    rows = build_expert_dimension("experts", expert_count, width, 512)
     is_int8 = precision == Precision.INT8
     return (Int8Experts if is_int8 else Experts)(
         "experts",
@@ -50,14 +49,14 @@ def build_operator(config, precision):
         ),
         top_k=config["num_experts_per_tok"],
         function="silu",
-        token_block=SAMPLE_TOKENS,
+        token_block=sample_tokens,
         precision=precision,
     )
 
 
 def draw_gates(config, options, generator):
     """Return gates whose experts have popularities of deviation `--skew`, partly by sample."""
-    shape = options.tokens // SAMPLE_TOKENS, SAMPLE_TOKENS, config["num_experts"]
+    shape = options.tokens // options.sample_tokens, options.sample_tokens, config["num_experts"]
     popularity = np.random.default_rng(0).normal(size=shape[2]) * 0.8
     popularity = popularity + generator.normal(size=(shape[0], 1, shape[2])) * 0.6
     scores = (generator.gumbel(size=shape) + options.skew * popularity).reshape(-1, shape[2])
@@ -79,12 +78,14 @@ def allocate_matrix(row_count, column_count, dtype):
 
 def list_calls(config, options):
     """Return the name, FLOPs and function of each call for `--micro-batches` micro-batches."""
-    operator = build_operator(config, options.precision)
+    length = options.sample_tokens
+    operator = build_operator(config, options.precision, length)
     passes = operator.list_passes(operator.get_whole_shard(options.tokens))
-    batch = build_batch([SAMPLE_TOKENS] * (options.tokens // SAMPLE_TOKENS), SAMPLE_TOKENS)
+    batch = build_batch([length] * (options.tokens // length), length)
     context = PassContext(batch, 0, Mode.TRAINING, 2.0**55)
     shape = operator.weights.gate.rows.size, config["hidden_size"]
-    weights = {p: allocate_matrix(*shape, p.encoding.dtype) for p in operator.weights}
+    encodings = operator.read_encodings
+    weights = {p: allocate_matrix(*shape, encodings[p].dtype) for p in operator.weights}
     sums = {p: allocate_matrix(*shape, p.accumulator_encoding.dtype) for p in operator.weights}
     multipliers = dict.fromkeys(operator.weights, np.full(shape[0], 1024, np.float32))
     context.grid = GradientGrid(multipliers, dict.fromkeys(operator.weights, 1), 4096)
@@ -118,9 +119,10 @@ def list_calls(config, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("model", type=Path, help="the config.json of a qwen3_moe model")
+    parser.add_argument("model", type=Path, help="the config.json of a qwen3_moe or olmoe model")
     parser.add_argument("--precision", type=Precision, default=Precision.BFLOAT16)
-    parser.add_argument("--tokens", type=int, default=SAMPLE_TOKENS, help="per micro-batch")
+    parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")
+    parser.add_argument("--sample-tokens", type=int, default=2048)
     parser.add_argument("--micro-batches", type=int, default=1, help="per weight gradient")
     parser.add_argument("--skew", type=float, default=1.6)
     parser.add_argument("--rounds", type=int, default=3)

@@ -6,7 +6,7 @@ import numpy as np
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import build_dimension, build_head_dimension
-from soapstone.graph.encoding import FLOAT32, Encoding
+from soapstone.graph.encoding import BFLOAT16, FLOAT32, Encoding
 from soapstone.graph.grid import GradientGrid
 from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
@@ -30,6 +30,7 @@ class Case:
     magnitude: float = 2.0
     precision: Precision = Precision.FLOAT32
     encoding: Encoding = FLOAT32
+    is_compensated: bool = False
 
     def generate_inputs(self):
         """Return the query, key, value and output gradient."""
@@ -37,6 +38,10 @@ class Case:
         widths = [self.group_count * count * self.head_size for count in heads]
         shapes = enumerate((sum(self.lengths), width) for width in widths)
         return [generate_matrix(seed, shape, self.magnitude) for seed, shape in shapes]
+
+    def compensate(self):
+        """Return this case with the arithmetic of a new int8 job."""
+        return replace(self, precision=Precision.INT8, encoding=BFLOAT16, is_compensated=True)
 
     def run(self, token_cuts=(), degree=1, inputs=None, mode=Mode.TRAINING, seed=3):
         """Return the output, and in training the gradients of the query, key and value."""
@@ -53,6 +58,7 @@ class Case:
             scale=self.head_size**-0.5,
             mean_sample_tokens=100,
             precision=self.precision,
+            is_compensated=self.is_compensated,
         )
         sources = (*tensors, operator.output.gradient)
         values = dict(zip(sources, inputs or self.generate_inputs(), strict=True))
@@ -134,6 +140,7 @@ def compute_digests():
     for name, precision in (("bfloat16", Precision.BFLOAT16), ("int8", Precision.INT8)):
         results = [array for case in cases for array in replace(case, precision=precision).run()]
         digests[name] = hash_arrays(results)
+    digests["compensated"] = hash_arrays(a for case in cases for a in case.compensate().run())
     llama3 = RotarySettings(5e5, 5000, "llama3", 32.0, 1.0, 4.0, 1024)
     digests["rotary"] = hash_arrays(run_rotary(80, llama3))
     context, *gradients = run_loss(generate_loss_inputs())

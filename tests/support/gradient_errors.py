@@ -117,6 +117,29 @@ def resolve_case(directory, family, case, precision, layer_count=16, step_count=
     return replace(resolve_job(path, reads_tokenizer=False), last_step=step_count)
 
 
+def resolve_deep_job(directory, precision):
+    """Write and resolve a job whose late query and key gradients nearly cancel in steps 6 to 20."""
+    config = {
+        "num_hidden_layers": 24,
+        "hidden_size": 128,
+        "intermediate_size": 256,
+        "num_attention_heads": 4,
+        "num_key_value_heads": 2,
+        "head_dim": 32,
+    }
+    path = _write_documents(directory / "long.bin", 64, 400)
+    path = write_job_file(
+        directory,
+        "qwen3",
+        config=config,
+        data={"paths": [path.name], "sequence_length": 64, "packing": "document"},
+        training={"global_batch_size": 8, "token_block": 64, "precision": precision},
+        steps=45,
+        optimizer={"learning_rate": 1e-3, "schedule": "constant"},
+    )
+    return resolve_job(path, reads_tokenizer=False)
+
+
 def convert_to_stored(job):
     """Return `job` as the fourth release resolved it."""
     return replace(job, gradient_version=2, float32_attention_layers=(), has_float32_head=False)

@@ -318,6 +318,7 @@ class GraphBuilder:
             mean_sample_tokens=self._options.mean_sample_tokens,
             precision=precision,
             max_score=_MAX_SCORES.get(precision) if self._options.gradient_version >= 3 else None,
+            is_compensated=precision == Precision.INT8 and self._options.gradient_version >= 3,
         )
         return self.add_operator(attention)
 

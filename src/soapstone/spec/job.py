@@ -472,7 +472,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     `skip_steps` consume their samples and apply no update. Stored jobs keep their
     `gradient_version`. Version 1 has no negative gradient exponent and drops more of the gradient
     of padding. Before version 3, skipped steps advance the bias correction, and int8 neither checks
-    its grid nor separates padding. Ordinary float32 steps have the same bits in all versions.
+    its grid, nor separates padding, nor compensates attention. Ordinary float32 steps have the same
+    bits in all versions.
     The warm-up follows `warmup_start_step`, which a resume with a new `warmup_steps` can set.
     """
 

@@ -19,9 +19,14 @@ from tests.support.sharding import (
 )
 
 
-def compute_expected(case, kept=None):
-    """Return `case.run()` in float64. `kept` is a (head, query, key) mask of one sample."""
-    *inputs, gradient = (torch.tensor(x, dtype=torch.float64) for x in case.generate_inputs())
+def round_arrays(arrays):
+    return [decode_values(encode(array, BFLOAT16)) for array in arrays]
+
+
+def compute_expected(case, kept=None, arrays=None):
+    """Return `case.run(inputs=arrays)` in float64. `kept` is a (head, query, key) mask."""
+    arrays = arrays or case.generate_inputs()
+    *inputs, gradient = (torch.tensor(x, dtype=torch.float64) for x in arrays)
     query, key, value = (
         x.requires_grad_().unflatten(1, (-1, case.head_size)).transpose(0, 1) for x in inputs
     )
@@ -70,9 +75,6 @@ def test_int8_gradients_match_float64_and_the_output_is_that_of_bfloat16(name):
 
 @pytest.mark.parametrize("case", [*CASES.values(), Case((150,), 2, 1, 7)], ids=[*CASES, "odd"])
 def test_bfloat16_tensors_are_rounded_once_whatever_the_cuts(case):
-    def round_arrays(arrays):
-        return [decode_values(encode(array, BFLOAT16)) for array in arrays]
-
     case = replace(case, precision=Precision.INT8)
     inputs = round_arrays(case.generate_inputs())
     output, _, _, value_gradient = round_arrays(case.run(inputs=inputs))
@@ -89,9 +91,49 @@ def test_bfloat16_tensors_are_rounded_once_whatever_the_cuts(case):
     assert hash_arrays(cut_results) == hash_arrays(results)
 
 
-def test_int8_query_gradients_do_not_depend_on_later_tokens():
-    case = Case((200,), 1, 2, 32, precision=Precision.INT8)
+def generate_similar_inputs(case, spread=1 / 64):
+    """Return inputs whose values differ from one another by about `spread` of their size."""
     inputs = case.generate_inputs()
+    inputs[2] = inputs[2][:1] + spread * inputs[2][::-1]
+    return round_arrays(inputs)
+
+
+def measure_gradient_errors(case, inputs, kept=None):
+    """Return the relative errors of the query's, the key's and the value's gradients."""
+    pairs = zip(case.run(inputs=inputs), compute_expected(case, kept, inputs), strict=True)
+    return [np.linalg.norm(actual - exact) / np.linalg.norm(exact) for actual, exact in pairs][1:]
+
+
+@pytest.mark.parametrize("name", [name for name in CASES if name != "window_of_one"])
+@pytest.mark.parametrize("spread", [1 / 64, 64])
+def test_compensated_gradients_are_accurate_for_similar_and_for_distinct_values(name, spread):
+    case = replace(CASES[name], magnitude=1.0).compensate()
+    inputs = generate_similar_inputs(case, spread)
+    assert max(measure_gradient_errors(case, inputs)) < 0.02
+    if spread < 1:
+        assert max(measure_gradient_errors(replace(case, is_compensated=False), inputs)) > 0.1
+
+
+def test_a_large_first_value_does_not_coarsen_the_other_values():
+    case = Case((200,), 1, 2, 32, window=20, magnitude=1.0).compensate()
+    inputs = round_arrays(case.generate_inputs())
+    expected = [array[40:] for array in case.run(inputs=inputs)]
+    inputs[2][0] *= 64
+    for actual, exact in zip(case.run(inputs=inputs), expected, strict=True):
+        assert np.linalg.norm(actual[40:] - exact) < 0.01 * np.linalg.norm(exact)
+
+
+def test_centered_values_pass_the_dropout_mask():
+    case = Case((150,), 1, 2, 150, dropout=0.25, magnitude=1.0).compensate()
+    errors = measure_gradient_errors(case, generate_similar_inputs(case), read_dropout_mask(case))
+    assert max(errors) < 0.02
+
+
+@pytest.mark.parametrize("is_compensated", [False, True])
+def test_int8_query_gradients_do_not_depend_on_later_tokens(is_compensated):
+    case = Case((200,), 1, 2, 32, precision=Precision.INT8)
+    case = case.compensate() if is_compensated else case
+    inputs = generate_similar_inputs(case, 1.0) if is_compensated else case.generate_inputs()
     expected = [array[:100] for array in case.run(inputs=inputs)[:2]]
     for array in inputs:
         array[100:] *= 100
@@ -101,8 +143,10 @@ def test_int8_query_gradients_do_not_depend_on_later_tokens():
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
-def test_int8_does_not_hide_an_output_gradient_that_is_not_finite(value):
+@pytest.mark.parametrize("is_compensated", [False, True])
+def test_int8_does_not_hide_an_output_gradient_that_is_not_finite(value, is_compensated):
     case = Case((100,), 1, 1, 16, precision=Precision.INT8)
+    case = case.compensate() if is_compensated else case
     inputs = case.generate_inputs()
     inputs[3][70, 3] = value
     for gradient in case.run(inputs=inputs)[1:]:
@@ -128,9 +172,9 @@ def test_long_sample_matches_float64_in_its_last_row():
 
 
 @pytest.mark.parametrize("case", [*CASES.values(), DROPOUT_CASE], ids=[*CASES, "dropout"])
-@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize("precision", [*Precision, "compensated"])
 def test_bits_do_not_depend_on_cuts_or_threads(case, precision):
-    case = replace(case, precision=precision)
+    case = case.compensate() if precision == "compensated" else replace(case, precision=precision)
     expected = hash_arrays(case.run())
     row_count = sum(case.lengths)
     generator = np.random.default_rng(0)

@@ -24,6 +24,7 @@ EXPECTED_DIGESTS = {
     "dropout": "d92cdabf90e45797",
     "bfloat16": "7b9e6375da1bd04e",
     "int8": "ce57816f040ce3c4",
+    "compensated": "045c43ff381cf9f6",
     "rotary": "3cc090767655f1e1",
     "loss": 1221560316928,
     "loss_gradients": "d03c38a96ddab218",

@@ -32,6 +32,7 @@ class Attention(Operator):
 
     With `max_score`, the one total counts the pairs of a token and a head whose softmax has a
     logarithmic denominator of a larger magnitude. That is close to the pair's largest score.
+    `is_compensated` selects the int8 arithmetic of `kernels/attention/compensation.py`.
     """
 
     output: Tensor
@@ -51,6 +52,7 @@ class Attention(Operator):
         mean_sample_tokens: float,
         precision: Precision,
         max_score: float | None = None,
+        is_compensated: bool = False,
     ) -> None:
         self.name = name
         self.inputs = (query, key, value)
@@ -69,11 +71,12 @@ class Attention(Operator):
         self._mean_sample_tokens = mean_sample_tokens
         kv_head_count = key.features.size // head_size
         self._group_size = query.features.size // kv_head_count
-        heads = build_head_dimension(
-            f"{name}.heads", kv_head_count, self._group_size // head_size, 1
-        )
+        head_counts = kv_head_count, self._group_size // head_size
+        heads = build_head_dimension(f"{name}.heads", *head_counts, 1)
         self._log_sums = Tensor(f"{name}.log_sum_exp", heads)
         self._deltas = Tensor(f"{name}.delta", heads)
+        words = build_head_dimension(f"{name}.residual_words", *head_counts, -(-head_size // 4))
+        self._residuals = [Tensor(f"{name}.residuals", words)] if is_compensated else []
         # The backward pass's work arrays, for each head's term in the key and value gradients.
         labels = ["key", "value"] if self._group_size > head_size else []
         if query.encoding is BFLOAT16:  # A query's gradient is rounded only when it is complete.
@@ -115,6 +118,7 @@ class Attention(Operator):
             writes=(
                 build_access(self.output, tokens, heads),
                 self._build_statistic_access(self._log_sums, tokens, heads),
+                *(self._build_statistic_access(item, tokens, heads) for item in self._residuals),
             ),
             supports_bfloat16=True,
         )
@@ -123,10 +127,11 @@ class Attention(Operator):
         (heads,) = shard.features
         tokens = shard.tokens
 
-        def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
+        def run(_: PassContext, output: Matrix, gradient: Matrix, *arrays: Matrix) -> None:
             from soapstone.kernels.attention.causal import compute_deltas
 
-            compute_deltas(output, gradient, deltas, precision=self._precision)
+            *residuals, deltas = arrays
+            compute_deltas(output, gradient, deltas, *residuals, precision=self._precision)
 
         element_count = len(tokens) * heads.size
         return Pass(
@@ -136,6 +141,7 @@ class Attention(Operator):
             reads=(
                 build_access(self.output, tokens, heads),
                 build_access(self.output.gradient, tokens, heads),
+                *(self._build_statistic_access(item, tokens, heads) for item in self._residuals),
             ),
             writes=(self._build_statistic_access(self._deltas, tokens, heads),),
             is_gradient=True,
@@ -220,7 +226,9 @@ class Attention(Operator):
             later = (values[rows.start :] for values in identities)
             dropout = build_dropout(self._dropout, key, first_head, *later)
         settings = (self._head_size, self.scale, self._sliding_window, dropout, self._precision)
-        return AttentionProblem(batch.document_boundaries, range(rows.start, rows.stop), *settings)
+        own_rows = range(rows.start, rows.stop)
+        is_compensated = bool(self._residuals)
+        return AttentionProblem(batch.document_boundaries, own_rows, *settings, is_compensated)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
         """Return the access to the key-value groups that the query features `heads` use."""
@@ -230,10 +238,11 @@ class Attention(Operator):
         return Access(tensor, Region(tokens.start, tokens.stop, first * size, stop * size))
 
     def _build_statistic_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
-        """Return the access to a tensor with one column for each query head."""
+        """Return the access to a tensor with equally many columns for each query head."""
         size = self._head_size
-        region = Region(tokens.start, tokens.stop, heads.start // size, heads.stop // size)
-        return Access(tensor, region)
+        width = tensor.features.size * size // self.output.features.size
+        columns = heads.start // size * width, heads.stop // size * width
+        return Access(tensor, Region(tokens.start, tokens.stop, *columns))
 
     def _get_path_in_group(self, heads: Subtree) -> TreePath:
         """Return the path from a group's subtree to `heads`, which is () for whole groups."""

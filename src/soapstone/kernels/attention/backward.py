@@ -107,6 +107,7 @@ def differentiate_key_block(
     key_checksums: Int64Matrix,
     term_checksums: Int64Matrix,
     is_int8: bool,
+    is_compensated: bool,
     first_row: int,
     window: int,
     scale: float,
@@ -163,6 +164,8 @@ def differentiate_key_block(
     values = get_rows(value, key_rows.start, key_column)
     pack_panels(tiles, tiles.transposed_keys, keys, key_count, scale * LOG2_E)
     if is_int8:
+        first_value = skip_array_rows(values, -blocks[block, 4])
+        backward_int8.load_first_value(tiles, first_value, is_compensated)
         backward_int8.load_keys(tiles, keys, values, key_count)
     else:
         backward_float.load_keys(tiles, keys, values, key_count, scale)

@@ -5,6 +5,8 @@ value's gradient is one FMA chain over its queries, last to first. Masked pairs 
 depends on the tiling.
 """
 
+import numpy as np
+
 from soapstone.kernels import simd
 from soapstone.kernels.attention.backward_tiles import (
     QueryOperands,
@@ -77,8 +79,11 @@ def _differentiate_scores(
     """Replace the scores by the weights, and the weights' gradients by those of the scores."""
     for query in range(pair.query_count):
         for key in range(0, TILE_SIZE, simd.LANE_COUNT):
-            results = differentiate_softmax(tiles, query, key, pair.position, factor, dropout)
             offset = query * PANEL_ROW_BYTES + 4 * key
+            gradients = simd.load(np.float32, tiles.score_gradients + offset)
+            results = differentiate_softmax(
+                tiles, query, key, pair.position, gradients, factor, dropout
+            )
             simd.store(tiles.weights + offset, results[0])
             simd.store(tiles.score_gradients + offset, results[1])
 

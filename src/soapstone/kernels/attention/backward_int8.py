@@ -5,6 +5,9 @@ tokens, those scales are folded into the weights or the scores' gradients, which
 for each token of the result and each tile. Tiles start at multiples of `TILE_SIZE` in their sample,
 and masked pairs are zero, so no scale depends on a cut. docs/arithmetic.md defines the bits.
 
+A value that resembles its sample's first one is *centered*: only the difference is quantized, and
+the product of the output gradient and the first value is added in float32.
+
 A *left* operand has rows of bytes. A *right* one consists of the blocks of `multiply_block`.
 """
 
@@ -19,6 +22,7 @@ from soapstone.kernels.attention.backward_tiles import (
     Tiles,
     differentiate_softmax,
 )
+from soapstone.kernels.attention.compensation import load_head_values, quantize_values
 from soapstone.kernels.attention.dropout import WeightDropout
 from soapstone.kernels.attention.tiles import (
     PANEL_ROW_BYTES,
@@ -60,6 +64,11 @@ _TILE_WORDS = TILE_SIZE // 4
 _SCALES = 4 * TILE_SIZE
 _FACTOR_BYTES = 2 * _SCALES
 
+# The factors of a key tile are followed by 1.0 for each centered value and 0.0 for each other.
+# Those of a block's first tile are then followed by the sample's first value.
+_CENTER_FLAGS = _FACTOR_BYTES
+_FIRST_VALUE = _CENTER_FLAGS + 4 * TILE_SIZE
+
 
 class _Buffers(NamedTuple):
     """The addresses that replace the `paired_` tiles of output gradients and of score gradients.
@@ -76,6 +85,7 @@ class _Buffers(NamedTuple):
     query_factors: int
     score_factors: int
     ones: int
+    first_value_products: int
     peaks: int
     weight_blocks: int
     score_blocks: int
@@ -98,6 +108,7 @@ def _get_buffers(tiles: Tiles) -> _Buffers:
         factors + _FACTOR_BYTES,
         factors + 2 * _FACTOR_BYTES,
         factors + 3 * _FACTOR_BYTES,
+        factors + 4 * _FACTOR_BYTES,
         peaks,
         blocks,
         _get_block(blocks, TILE_SIZE, _TILE_WORDS),
@@ -214,6 +225,54 @@ def _write_header(block: int, scales: Any, word_count: int) -> None:
 
 
 @inline_function
+def load_first_value(tiles: Tiles, value: ArrayRows, is_compensated: bool) -> None:
+    """Copy the sample's first `value`. Without `is_compensated` write zeros, which center none."""
+    target = _get_key_factors(tiles, 0) + _FIRST_VALUE
+    size = tiles.head_size if is_compensated else 0
+    for column in range(0, tiles.head_size, LANE_COUNT):
+        simd.store(target + 4 * column, load_head_values(value, column, size))
+
+
+@native_function
+def _center_values(tiles: Tiles, factors: int, flags: int) -> None:
+    """Subtract the first value from each loaded one whose peak that lowers, and set its flag."""
+    peak_rows = _get_buffers(tiles).peaks
+    first_value = _get_key_factors(tiles, 0) + _FIRST_VALUE
+    offsets = range(0, 4 * tiles.head_size, VECTOR_BYTES)
+    for row in range(TILE_SIZE):
+        address = tiles.queries + row * tiles.stride
+        peaks = centered_peaks = get_initial_peaks()
+        for offset in offsets:
+            values = simd.load(np.float32, address + offset)
+            peaks = update_peaks(peaks, values)
+            differences = values - simd.load(np.float32, first_value + offset)
+            centered_peaks = update_peaks(centered_peaks, differences)
+        is_centered = simd.max_lanes(centered_peaks) < simd.max_lanes(peaks)
+        simd.store(flags + 4 * row, np.float32(is_centered))
+        simd.store(peak_rows + row * VECTOR_BYTES, centered_peaks if is_centered else peaks)
+        if is_centered:
+            for offset in offsets:
+                values = simd.load(np.float32, address + offset)
+                simd.store(address + offset, values - simd.load(np.float32, first_value + offset))
+    _compute_factors(factors, peak_rows)
+
+
+@native_function
+def _multiply_first_value(tiles: Tiles, count: int) -> None:
+    """Write the dot products of the first value and the integers of `count` output gradients."""
+    buffers = _get_buffers(tiles)
+    first_value = _get_key_factors(tiles, 0) + _FIRST_VALUE
+    for row in range(count):
+        multiplier = _load_factor(buffers.gradient_factors, row)
+        sums = simd.broadcast(np.float32, 0.0)
+        for offset in range(0, 4 * tiles.head_size, VECTOR_BYTES):
+            gradients = simd.load(np.float32, tiles.queries + row * tiles.stride + offset)
+            values = simd.load(np.float32, first_value + offset)
+            sums = simd.fma(values, quantize_values(gradients, multiplier), sums)
+        simd.store(buffers.first_value_products + 4 * row, simd.sum_lanes(sums))
+
+
+@inline_function
 def load_keys(tiles: Tiles, keys: ArrayRows, values: ArrayRows, key_count: int) -> None:
     """Write the right operands `tiles.keys`, followed by their factors, and the values'."""
     buffers = _get_buffers(tiles)
@@ -234,6 +293,7 @@ def load_keys(tiles: Tiles, keys: ArrayRows, values: ArrayRows, key_count: int) 
         factors = buffers.score_factors
         rows = (tiles.weights, VECTOR_BYTES)
         _load_tokens(tiles, tile, factors, skip_array_rows(values, key), key_count - key)
+        _center_values(tiles, factors, _get_key_factors(tiles, offset) + _CENTER_FLAGS)
         for column in range(0, width, TILE_SIZE):
             _pack_along(rows, (tile + 4 * column, stride), factors, buffers.ones, 0)
             for row in range(0, TILE_SIZE, LANE_COUNT):
@@ -271,6 +331,7 @@ def load_queries(tiles: Tiles, queries: ArrayRows, output_gradients: ArrayRows, 
     _pack_transposed(tiles, buffers.transposed_queries, tile, buffers.query_factors)
     factors = buffers.gradient_factors
     _load_tokens(tiles, tile, factors, output_gradients, count)
+    _multiply_first_value(tiles, count)
     _pack_transposed(tiles, buffers.transposed_output_gradients, tile, factors)
     for column in range(0, buffers.width, TILE_SIZE):
         target = buffers.output_gradients + column, buffers.width
@@ -349,6 +410,7 @@ class _ScoreRow(NamedTuple):
     query: int
     position: int
     factors: tuple[Any, Any, Any]
+    first_value_product: Any
     key_scales: int
     dropout: WeightDropout
 
@@ -359,9 +421,13 @@ def _differentiate_vector(row: _ScoreRow, key: int, column_peaks: Any, row_peaks
 
     The columns have peaks of the weights and of the scores' gradients.
     """
-    tiles, query, position, (gradient_scale, factor, query_scale), key_scales, dropout = row
-    weights, gradients = differentiate_softmax(tiles, query, key, position, factor, dropout)
+    tiles, query, position, factors, first_value_product, key_scales, dropout = row
+    gradient_scale, factor, query_scale = factors
     offset = query * PANEL_ROW_BYTES + 4 * key
+    flags = simd.load(np.float32, key_scales - _SCALES + _CENTER_FLAGS + 4 * key)
+    sums = simd.load(np.float32, tiles.score_gradients + offset)
+    sums = simd.fma(flags, first_value_product, sums)
+    weights, gradients = differentiate_softmax(tiles, query, key, position, sums, factor, dropout)
     simd.store(tiles.weights + offset, weights)
     simd.store(tiles.score_gradients + offset, gradients)
     weight_peaks = update_peaks(column_peaks[0], weights * gradient_scale)
@@ -395,7 +461,8 @@ def _quantize_scores(
             gradient_scale * np.float32(scale),
             _load_factor(query_scales, query),
         )
-        row = _ScoreRow(tiles, query, pair.position, factors, key_scales, dropout)
+        product = _load_factor(buffers.first_value_products, query)
+        row = _ScoreRow(tiles, query, pair.position, factors, product, key_scales, dropout)
         # One vector's chain of operations takes 55 cycles, so the four of a row must overlap.
         first, peaks = _differentiate_vector(row, 0, first, simd.broadcast(np.int32, 0))
         second, peaks = _differentiate_vector(row, LANE_COUNT, second, peaks)

@@ -158,18 +158,23 @@ def multiply_by_panel(
 
 @inline_function
 def differentiate_softmax(
-    tiles: Tiles, query: int, key: int, position: int, factor: Any, dropout: WeightDropout
+    tiles: Tiles,
+    query: int,
+    key: int,
+    position: int,
+    gradients: Any,
+    factor: Any,
+    dropout: WeightDropout,
 ) -> tuple[Any, Any]:
     """Return the kept weights and the scores' gradients of `query` and 16 keys from `key` on.
 
     `position` is that of the tile's first key. `factor` is the part of the scale that the weights'
-    gradients do not include.
+    `gradients` do not include.
     """
     log_sum = simd.load_scalar(np.float32, tiles.statistics + 4 * query)
     delta = simd.load_scalar(np.float32, tiles.statistics + PANEL_ROW_BYTES + 4 * query)
     offset = query * PANEL_ROW_BYTES + 4 * key
     kept_weights = weights = exp2(simd.load(np.float32, tiles.weights + offset) - log_sum)
-    gradients = simd.load(np.float32, tiles.score_gradients + offset)
     if dropout.threshold:
         mask = get_dropped_keys(tiles.streams + 4 * query, position + key, dropout.threshold)
         kept_weights = simd.select(mask, 0.0, weights * dropout.factor)

@@ -13,9 +13,10 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.attention.backward import differentiate_key_block
+from soapstone.kernels.attention.compensation import NO_RESIDUALS, compute_compensated_delta
 from soapstone.kernels.attention.dropout import NO_DROPOUT, WeightDropout
 from soapstone.kernels.attention.forward import attend_query_block
-from soapstone.kernels.attention.tiles import SCORE_BYTES, TILE_SIZE, get_head_stride
+from soapstone.kernels.attention.tiles import SCORE_BYTES, TILE_SIZE, get_head_stride, get_rows
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.fused_checksums import add_checksums_after, claim_checksums
 from soapstone.kernels.jit.compiler import Float32Matrix, FloatMatrix, Int64Array, Int64Matrix
@@ -39,6 +40,7 @@ class AttentionProblem(NamedTuple):
     sliding_window: int | None
     dropout: WeightDropout = NO_DROPOUT
     precision: Precision = Precision.FLOAT32
+    is_compensated: bool = False
 
     @property
     def window(self) -> int:
@@ -54,8 +56,12 @@ def compute_attention(
     value: FloatMatrix,
     output: FloatMatrix,
     log_sums: Float32Matrix,
+    residuals: Float32Matrix = NO_RESIDUALS,
 ) -> None:
-    """Write `output`, and for each head the base-2 logarithm of the softmax's denominator."""
+    """Write `output`, and for each head the base-2 logarithm of the softmax's denominator.
+
+    `residuals` must be given if and only if `problem.is_compensated`.
+    """
     head_count = log_sums.shape[1]
     block_size = _choose_block_size(problem, head_count, tiles_per_panel=2, cached_tiles=2)
     blocks = _list_query_blocks(tuple(problem.sample_boundaries.tolist()), problem.rows, block_size)
@@ -66,21 +72,23 @@ def compute_attention(
         problem.precision != Precision.FLOAT32,
         *problem.dropout,
     )
-    arrays = (query, key, value, output, log_sums)
-    checksums = _claim_head_checksums(problem, output)
-    attend_query_block.run_in_order(len(blocks) * head_count, blocks, checksums, *settings, *arrays)
+    arrays = (query, key, value, output, log_sums, residuals)
+    checksums = _claim_head_checksums(problem, output), claim_checksums(residuals)
+    item_count = len(blocks) * head_count
+    attend_query_block.run_in_order(item_count, blocks, *checksums, *settings, *arrays)
 
 
 def compute_deltas(
     output: FloatMatrix,
     gradient: FloatMatrix,
     deltas: Float32Matrix,
+    residuals: Float32Matrix = NO_RESIDUALS,
     *,
     precision: Precision = Precision.FLOAT32,
 ) -> None:
     """Write the dot product of `output` and its `gradient` for each row and head."""
     bfloat16 = precision != Precision.FLOAT32
-    arrays = output, gradient, deltas
+    arrays = output, gradient, deltas, residuals
     item_count = count_row_items(output, gradient)
     _compute_delta_rows.run(item_count, claim_checksums(*arrays), *arrays, bfloat16)
 
@@ -126,6 +134,7 @@ def compute_attention_gradients(
         progress,
         *checksums,
         is_int8,
+        problem.is_compensated,
         *settings,
         *arrays[:7],
         partial_gradient,
@@ -220,6 +229,7 @@ def _compute_delta_rows(
     output: FloatMatrix,
     gradient: FloatMatrix,
     deltas: Float32Matrix,
+    residuals: Float32Matrix,
     bfloat16: bool,
 ) -> None:
     head_size = output.shape[1] // deltas.shape[1]
@@ -227,6 +237,12 @@ def _compute_delta_rows(
     for row in rows:
         for head in range(deltas.shape[1]):
             start = head * head_size
+            if len(residuals):
+                address = get_rows(residuals, row, head * ((head_size + 3) >> 2)).address
+                deltas[row, head] = compute_compensated_delta(
+                    get_rows(output, row, start), address, get_rows(gradient, row, start), head_size
+                )
+                continue
             stop = (head + 1) * head_size
             sums = simd.broadcast(np.float32, 0.0)
             for column in range(start, stop, simd.LANE_COUNT):

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.kernels import simd
+from soapstone.kernels.attention.compensation import write_residuals
 from soapstone.kernels.attention.dropout import (
     STREAM_BYTES,
     WeightDropout,
@@ -45,6 +46,7 @@ from soapstone.kernels.jit.compiler import (
     inline_function,
     native_function,
 )
+from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 from soapstone.kernels.threadpool.pool import kernel
 
 # Finite, so that a query whose keys were all masked so far has no NaN in score - maximum.
@@ -71,8 +73,13 @@ def _get_panel(address: int, index: int, head_size: int) -> _Panel:
 
 
 @native_function
-def _update_softmax(panel: _Panel, scores: int, key_count: int, corrections: int) -> None:
-    """Replace scores by 2 ** (score - new maximum), and write the outputs' `corrections`."""
+def _update_softmax(
+    panel: _Panel, scores: int, key_count: int, corrections: int, is_compensated: bool
+) -> None:
+    """Replace scores by 2 ** (score - new maximum), and write the outputs' `corrections`.
+
+    With `is_compensated`, the denominator sums the rounded weights that multiply the values.
+    """
     maxima = load_row(panel.maxima)
     for key in range(key_count):
         row = load_row(scores + key * PANEL_ROW_BYTES)
@@ -90,6 +97,7 @@ def _update_softmax(panel: _Panel, scores: int, key_count: int, corrections: int
         total = simd.broadcast(np.float32, 0.0)
         for address in addresses:
             weights = exp2(simd.load(np.float32, address) - maximum)
+            weights = round_to_bfloat16(weights) if is_compensated else weights
             simd.store(address, weights)
             total += weights
         correction = exp2(previous - maximum)
@@ -130,6 +138,7 @@ def attend_query_block(
     scratch: int,
     blocks: Int64Matrix,
     checksums: Int64Matrix,
+    residual_checksums: Int64Matrix,
     first_row: int,
     window: int,
     scale: float,
@@ -143,6 +152,7 @@ def attend_query_block(
     value: FloatMatrix,
     output: FloatMatrix,
     log_sums: Float32Matrix,
+    residuals: Float32Matrix,
 ) -> None:
     """Compute one head of a block, which is (the sample's first row, first query, query stop)."""
     head_count = log_sums.shape[1]
@@ -199,7 +209,7 @@ def attend_query_block(
                 weights, keys, 4, queries, shape, False, 0, upcoming, upcoming_width, bfloat16
             )
             mask_scores(scores, count, key_row - row, window)
-            _update_softmax(panel, scores, count, corrections)
+            _update_softmax(panel, scores, count, corrections, len(residuals) > 0)
             if drop_threshold:
                 _drop_weights(panel, scores, count, key_row - sample_start, dropout)
             if bfloat16:
@@ -231,6 +241,12 @@ def attend_query_block(
         rows = range(row - first_row, row - first_row + query_count)
         columns = range(head * head_size, (head + 1) * head_size)
         add_column_checksums(checksums, scratch, rows, columns)
+        if len(residuals):
+            word_count = residuals.shape[1] // head_count
+            words = range(head * word_count, (head + 1) * word_count)
+            target = get_rows(residuals, rows.start, words.start)
+            write_residuals(target, keys, (query_count, head_size))
+            add_column_checksums(residual_checksums, scratch, rows, words)
         for index in range(query_count):
             log_sum = simd.load_scalar(np.float32, panel.sums + 4 * index)
             log_sums[row - first_row + index, head] = log_sum
