@@ -24,6 +24,12 @@ def update_peaks(peaks: Any, values: Any) -> Any:
 
 
 @inline_function
+def get_peak_bound(limit: float) -> Any:
+    """Return a peak below which no value reaches the fixed-point `limit`: about half of it."""
+    return simd.bitcast(np.int32, np.float32(min(limit, 2.0**63) * 0.5 ** (FIXED_POINT_BITS + 1)))
+
+
+@inline_function
 def compute_headroom_mask(peaks: Any, limit: float) -> int:
     """Return the headroom mask of the result of `update_peaks` for the fixed-point `limit`."""
     peak = np.float64(simd.bitcast(np.float32, simd.max_lanes(peaks)))

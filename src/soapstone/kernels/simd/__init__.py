@@ -44,6 +44,7 @@ from soapstone.kernels.simd.memory import (
     load_scalar,
     prefetch,
     prefetch_for_write,
+    prefetch_to_l2,
     store,
     store_masked,
 )
@@ -69,6 +70,7 @@ __all__ = [
     "pack_mask",
     "prefetch",
     "prefetch_for_write",
+    "prefetch_to_l2",
     "round_even",
     "select",
     "sqrt",

@@ -69,9 +69,9 @@ def store_masked(typing: Any, address: Any, vector: Any, count: Any) -> Any:
     return types.none(types.int64, vector, types.int64), lower
 
 
-def _define_prefetch(is_write: bool) -> Any:
+def _define_prefetch(is_write: bool, locality: int = 3) -> Any:
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        operands = [builder.inttoptr(values[0], POINTER), INT32(int(is_write)), INT32(3), INT32(1)]
+        operands = [builder.inttoptr(values[0], POINTER), *map(INT32, (int(is_write), locality, 1))]
         emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), operands)
 
     return types.none(types.int64), lower
@@ -87,6 +87,12 @@ def prefetch(typing: Any, address: Any) -> Any:
 def prefetch_for_write(typing: Any, address: Any) -> Any:
     """Start to load the cache line at `address` in the exclusive state."""
     return _define_prefetch(is_write=True)
+
+
+@intrinsic
+def prefetch_to_l2(typing: Any, address: Any) -> Any:
+    """Start to load the cache line at `address` without evicting one from the L1 cache."""
+    return _define_prefetch(is_write=False, locality=2)
 
 
 @intrinsic
