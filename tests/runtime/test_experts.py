@@ -5,12 +5,15 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
+from soapstone.graph.encoding import BFLOAT16
 from soapstone.graph.operators.experts import Experts
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
-from soapstone.program.arena_layout import get_recomputation_bytes
+from soapstone.program.arena_layout import StateLayout, get_recomputation_bytes
+from soapstone.program.lowering import lower_strategy
 from soapstone.runtime.integrity import recomputation, slices
 from soapstone.spec.errors import CorruptionError, MiscomputationError
 from soapstone.spec.plan import Phase
@@ -40,6 +43,25 @@ def test_random_strategies_equal_the_reference_in_int8(tmp_path, group):
         with use_threads(4) if group == 0 else use_one_cpu():
             results = run_engines(job, plan)
         assert results == run_reference(job), f"seed {seed}"
+
+
+def test_random_strategies_equal_the_reference_in_bfloat16(tmp_path):
+    for seed in range(8):
+        job, plan = draw_case(tmp_path, seed, SPARSE_FAMILIES, precision="bf16")
+        assert run_engines(job, plan) == run_reference(job), f"seed {seed}"
+
+
+def test_a_node_keeps_rounded_experts_in_the_encoding_that_needs_less_memory(tmp_path):
+    job = build_tiny_job(tmp_path, "olmoe", precision="bf16")
+    graph = build_graph(job)
+    plan = plan_job(job, build_cluster(1), "data")
+    templates = lower_strategy(job, graph, plan.strategy).templates[0]
+    shard = next(shard for shard in templates[0].resident_weights if shard.parameter.is_rounded)
+    whole = graph.chunks_by_parameter[shard.parameter][0]._replace(region=shard.region)
+    part = whole._replace(region=shard.region._replace(row_stop=shard.region.row_stop // 3))
+    assert shard.parameter.encoding is BFLOAT16
+    assert shard in StateLayout([whole], templates).shards
+    assert shard not in StateLayout([part], templates).shards
 
 
 def list_features(job, plan):
@@ -79,8 +101,12 @@ def recompute_every_pass(monkeypatch):
 
 
 @pytest.mark.parametrize(("seed", "precision"), [(0, None), (1, None), (2, None), (3, "int8")])
-def test_recomputed_slices_change_no_result(tmp_path, recompute_every_pass, seed, precision):
+@pytest.mark.parametrize("gradient_version", [1, 3])
+def test_recomputed_slices_change_no_result(
+    tmp_path, recompute_every_pass, seed, precision, gradient_version
+):
     job, plan = draw_case(tmp_path, seed, SPARSE_FAMILIES, precision=precision)
+    job = replace(job, gradient_version=gradient_version)
     with use_threads(2):
         assert run_engines(job, plan) == run_reference(job)
 

@@ -49,6 +49,13 @@ def test_random_strategies_equal_the_reference(tmp_path, monkeypatch, seed):
         assert run_engines(job, plan) == expected
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_compensated_attention_equals_the_reference(tmp_path, seed):
+    job, plan = draw_case(tmp_path, seed, precision=Precision.INT8)
+    job = replace(job, gradient_version=3)
+    assert run_engines(job, plan) == run_reference(job)
+
+
 @pytest.mark.parametrize(
     ("index", "family"),
     list(enumerate(FAMILY_CONFIGS)),

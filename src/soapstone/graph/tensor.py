@@ -82,8 +82,8 @@ class Parameter:
     that chunks, which are bands of rows, lie inside one shard. Initial values are normal with
     `initial_mean` and `initial_deviation`, which may be 0.
 
-    With `is_quantized`, passes use only the nearest bfloat16 values, and round the gradient to a
-    grid instead of to fixed point.
+    With `is_rounded` or `is_quantized`, passes use only the nearest bfloat16 values, so copies have
+    only those. With `is_quantized`, they also round the gradient to a grid, not to fixed point.
     """
 
     name: str
@@ -92,11 +92,12 @@ class Parameter:
     initial_mean: float
     initial_deviation: float
     is_quantized: bool = False
+    is_rounded: bool = False
 
     @property
     def encoding(self) -> Encoding:
         """The encoding of a copy of the weights. Passes also accept the float32 original."""
-        return BFLOAT16 if self.is_quantized else FLOAT32
+        return BFLOAT16 if self.is_quantized or self.is_rounded else FLOAT32
 
     @property
     def accumulator_encoding(self) -> Encoding:

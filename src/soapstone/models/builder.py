@@ -233,8 +233,12 @@ class GraphBuilder:
             self._selection_counts.append(self.add_operator(counts))
         gates = ExpertGates(f"{name}.gates", logits, settings.top_k, settings.renormalize)
         experts_name = f"{name}.experts"
+        # An expert has few rows for each weight, so the bytes of its weights limit its products.
+        is_rounded = self._options.precision == Precision.BFLOAT16
         weights = (
-            self.create_matrix(f"{experts_name}.{part}", expert_rows)
+            replace(
+                self.create_matrix(f"{experts_name}.{part}", expert_rows), is_rounded=is_rounded
+            )
             for part in ExpertWeights._fields
         )
         experts = (Int8Experts if self._options.precision == Precision.INT8 else Experts)(

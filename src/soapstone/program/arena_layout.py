@@ -92,9 +92,9 @@ class _Layout:
 class StateLayout(_Layout):
     """Byte offsets in the memory of the chunks `owned`.
 
-    A chunk's weights lie inside a resident float32 shard of `templates` that contains it, if there
-    is one, so that they are stored once. That memory therefore includes those `shards`. A chunk of
-    a quantized parameter also has `multipliers`, one for each row.
+    A chunk's weights lie inside a resident shard of `templates` that contains it, if that needs
+    less memory than a copy of the shard. That memory therefore includes those float32 `shards`.
+    A chunk of a quantized parameter is never inside one, and has `multipliers`, one for each row.
     """
 
     def __init__(self, owned: Sequence[Chunk], templates: Collection[Template]) -> None:
@@ -102,8 +102,9 @@ class StateLayout(_Layout):
         resident = dict.fromkeys(s for template in templates for s in template.resident_weights)
         sparse = select_sparse_shards(templates, attrgetter("resident_weights"))
         containing = _find_containing_shards(
-            owned, (s for s in resident if s.parameter.encoding is FLOAT32 and s not in sparse)
+            owned, (s for s in resident if not s.parameter.is_quantized and s not in sparse)
         )
+        containing = _select_smaller_shards(owned, containing)
         self.shards = self._reserve_shards(containing.values(), attrgetter("encoding"))
         self.multipliers = {
             number: self._reserve(FLOAT32.get_row_bytes(region.row_count))
@@ -230,6 +231,21 @@ def measure_worker_bytes(
     arena = ArenaLayout(graph, templates, task_bytes, state, has_deltas, retains_gradients)
     outside_bytes = arena.sparse_bytes + _TEMPORARY_ELEMENT_BYTES * graph.max_chunk_elements
     return state.size_bytes + arena.size_bytes + arena.accumulator_bytes + outside_bytes
+
+
+def _select_smaller_shards(
+    owned: Iterable[Chunk], containing: dict[int, ParameterShard]
+) -> dict[int, ParameterShard]:
+    """Keep the shards that are smaller in float32 than their copy plus their `owned` chunks."""
+    separate_bytes = {s: s.region.get_size_bytes(s.parameter.encoding) for s in containing.values()}
+    for number, _, region in owned:
+        if number in containing:
+            separate_bytes[containing[number]] += region.get_size_bytes(FLOAT32)
+    return {
+        number: shard
+        for number, shard in containing.items()
+        if shard.region.get_size_bytes(FLOAT32) < separate_bytes[shard]
+    }
 
 
 def _find_containing_shards(

@@ -13,7 +13,7 @@ from soapstone.graph.tensor import Parameter
 from soapstone.program.instructions import Compute, Template
 from soapstone.program.layout import align_size
 from soapstone.program.lowering import Lowering
-from soapstone.spec.plan import Phase
+from soapstone.spec.plan import Phase, Stage
 
 OWNER_BYTES_PER_ELEMENT = 24
 """Weights, two moments, the gradient and its int64 sum. An int32 sum takes 4 bytes less."""
@@ -68,7 +68,7 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
                 is_sparse = shard in template.sparse_tables
                 saved_bytes = _get_sum_bytes(parameter) * options.resident_accumulators
                 saved_bytes *= not lowering.strategy.retains_gradients
-                saved_bytes += 4 * (options.resident_weights and not parameter.is_quantized)
+                saved_bytes += _get_shared_weight_bytes(parameter, options)
                 for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
                     if region.contains(chunk_region) and not is_sparse:
                         roles[number][stage, rank] = _Role(saved_bytes, is_whole, False)
@@ -81,6 +81,17 @@ def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[
     ]
     users = {key: _build_users(lowering, dict(key[0]), key[1], node_count) for key in set(keys)}
     return [users[key] for key in keys]
+
+
+def _get_shared_weight_bytes(parameter: Parameter, stage: Stage) -> int:
+    """Return what an owner in `stage` saves for each weight that lies inside its resident shard.
+
+    One of several replicas owns too little of a rounded shard to keep that in float32.
+    """
+    if not stage.resident_weights or parameter.is_quantized:
+        return 0
+    is_shared = not parameter.is_rounded or len(stage.replicas) == 1
+    return is_shared * parameter.encoding.get_row_bytes(1)
 
 
 def _get_sum_bytes(parameter: Parameter) -> int:

@@ -311,9 +311,11 @@ class Parameters:
         """Move another engine's resident `weights` of `step` here, and return their new memory."""
         targets = []
         for shard, source in weights.items():
-            targets.append(self.get_weights(ParameterUse(shard, None)))
-            move_array(source, targets[-1])
-            self._weights.keep_shard(step, shard)
+            target = self.get_weights(ParameterUse(shard, None))
+            if target.dtype == source.dtype:  # A change of owners can change it (`StateLayout`).
+                targets.append(target)
+                move_array(source, target)
+                self._weights.keep_shard(step, shard)
         return targets
 
     def list_weight_checksums(self) -> list[WeightChecksum]:

@@ -109,9 +109,6 @@ class Experts(Operator):
     result_encoding = FLOAT32
     """The encoding of the output, and of the products' results."""
 
-    weight_bytes = 4
-    """The bytes that a product reads of each weight."""
-
     def __init__(
         self,
         name: str,
@@ -140,6 +137,12 @@ class Experts(Operator):
         self.chains_per_block = -(-token_block // EXPERT_BLOCK_ROWS)
         self._precision = precision
         self._groups: dict[Subtree, _Group] = {}
+
+    @property
+    def weight_bytes(self) -> int:
+        """The bytes that a product reads of each weight."""
+        weight = self.weights.gate
+        return 1 if weight.is_quantized else weight.encoding.get_row_bytes(1)
 
     def extend_shard(self, shard: Shard) -> Shard:
         """Append the rows and the columns of the weight gradients."""

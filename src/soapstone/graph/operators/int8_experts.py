@@ -31,7 +31,6 @@ class Int8Experts(Experts):
     """
 
     result_encoding = BFLOAT16
-    weight_bytes = 1
     padding: Padding | None = None
 
     def list_preparations(self, shard: Shard) -> list[Preparation]:
