@@ -41,6 +41,9 @@ _MAX_COST_RATIO = 1.3
 _MAX_PIPELINE_RATIO = 1.15
 """The same for a pipeline of whole layers, over the best estimate, which is usually too fast."""
 
+_SETTLED_RATIO = 1.06
+"""Estimates that beat such a pipeline's by less have mostly been errors."""
+
 _MAX_REGULAR_SECONDS = MAX_DEFAULT_SEARCH_SECONDS / 2
 
 _MIN_PROGRESS = 0.01
@@ -169,9 +172,10 @@ class _Search:
         explorer = self._explorer
         problem = self._problem
         default_seconds = MIN_SEARCH_SECONDS
-        cost, progress_effort = inf, 0.0
         pipeline = self._find_layer_pipeline()
-        start_effort = explorer.effort
+        # A quick search ends with the pipeline, unless another estimate falls below this cost.
+        cost = settled_cost = explorer.get_cost(pipeline) / _SETTLED_RATIO if pipeline else inf
+        progress_effort = start_effort = explorer.effort
         while explorer.explore(start_effort + min(default_seconds / 4, 0.05 + 2 * explorer.effort)):
             first = explorer.list_ranked()[0]
             if not self._has_time(max(explorer.effort, get_effort(problem, first)), seconds):
@@ -188,8 +192,10 @@ class _Search:
             if not self._has_time(get_effort(problem, pipeline), seconds):
                 return
             self._simulate_candidate(candidate := pipeline)
-        is_settled = self._is_quick and self.best is not None
-        for candidate in () if is_settled else iterate_attempts(explorer, self._errors):
+            if self._is_quick and self.best and cost == settled_cost:
+                self._simulate_regular(candidate, pipeline, seconds or default_seconds)
+                return
+        for candidate in iterate_attempts(explorer, self._errors):
             if not self._has_time(get_effort(problem, candidate), seconds):
                 return
             is_simulated = self.best is not None and candidate is self._best_candidate
