@@ -7,6 +7,7 @@ from soapstone.controller.nodes.speeds import scale_cluster
 from soapstone.planner.assembly import Assembler
 from soapstone.planner.planning import (
     build_plan,
+    find_plan,
     plan_job,
     predict_running_step,
     search_nodes,
@@ -105,3 +106,15 @@ def test_other_stages_own_the_first_stages_chunks_if_a_sliced_pipeline_lacks_slo
         assert max(assembly.memory_bytes) <= memory_bytes
         owned_counts.append(assembly.owned_elements[3:6])
     assert not any(owned_counts[0]) and all(owned_counts[1])
+
+
+def test_a_node_with_expensive_traffic_owns_less_which_shortens_the_step():
+    job = describe_job(batch_size=32)
+    equal, unequal = (
+        describe_cluster(8, network_cpu_seconds_per_gb=[cost] + [8.0] * 7) for cost in (8.0, 14.0)
+    )
+    plan, _, assembly, _ = find_plan(job, unequal, "data")
+    first_count, *other_counts = assembly.owned_elements
+    assert first_count < 0.25 * min(other_counts)
+    equal_owners = replace(plan, owners=plan_job(job, equal, "data").owners)
+    assert plan.predicted.step_seconds < 0.97 * predict_running_step(job, unequal, equal_owners)

@@ -214,16 +214,20 @@ def test_a_background_search_whose_planner_fails_is_repeated(monkeypatch):
 @pytest.mark.parametrize("may_improve", [False, True])
 def test_a_plan_that_may_improve_gets_one_background_search(monkeypatch, may_improve):
     requests = []
+    search_steps = []
     plan_job = training.plan_job
 
     def record_request(request, generator):
         requests.append(request)
+        if request.is_background:
+            search_steps.append(world.coordinator.jobs[request.job_id].writer.desired.step)
         return replace(plan_job(request, generator), may_improve=may_improve)
 
     monkeypatch.setattr(training, "plan_job", record_request)
     world = World(seed=1, node_count=2)
     wait_for_steps(world, start_job(world, last_step=10_000), 20, 200)
     assert sum(request.is_background for request in requests) == may_improve
+    assert [step > 0 for step in search_steps] == [True] * may_improve
 
 
 @pytest.mark.parametrize(

@@ -130,9 +130,9 @@ def test_a_step_of_mostly_traffic_calibrates_each_hosts_cost_and_no_compute_rate
     }
     nodes = sample_work(SpeedTracker(), work_by_name)
     assert nodes["node3"].gflops_per_core == NODES["node3"].gflops_per_core
-    # The profile counts as one sample, and the last host is running another program.
+    # The profile counts as a third of a sample, and the last host is running another program.
     factors = [get_gb(1.0) * nodes[name].network_cpu_seconds_per_gb for name in NODES]
-    assert factors == pytest.approx([0.9, 1, 1, 1.1, 1.4, 1])
+    assert factors == pytest.approx([0.81**0.75, 1, 1, 1.21**0.75, 1.96**0.75, 1])
 
 
 def test_one_step_replaces_a_cost_per_byte_that_was_measured_under_load():

@@ -180,7 +180,8 @@ class PlanSelector:
             self._request_plan(cluster, None, True)
         if current is None or offer == self._searched_offer:
             return
-        is_quick = current.is_repair or current.outline.may_improve
+        # A first step measures the nodes far better than their probes at join.
+        is_quick = current.is_repair or (current.outline.may_improve and bool(self._step_seconds))
         if has_new_nodes or (is_quick and is_searching):
             self._request_plan(cluster, None, True)
 
@@ -447,11 +448,14 @@ class PlanSelector:
     def _get_speeds(self, names: Sequence[str]) -> Speeds:
         """Return the speeds of the nodes `names` to plan with.
 
-        These are the recent speeds if one step costs more than a restart, and else the lasting
-        ones.
+        These are the recent speeds if one step costs more than a restart or the plan is
+        preliminary, and else the lasting ones.
         """
         tracker = self._context.membership.speeds
-        speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
+        is_recent = self._has_long_steps or bool(
+            self.current and self.current.outline.is_preliminary
+        )
+        speeds = tracker.get_recent(names) if is_recent else tracker.get_lasting(names)
         return tracker.apply_calibration(tracker.discount_speeds(speeds), names)
 
     def _expire_idle_speeds(self, names: Sequence[str]) -> None:

@@ -124,7 +124,7 @@ class _LogMean(NamedTuple):
     """A moving average of logarithms, which is their plain mean for the first samples."""
 
     logarithm: float = 0.0
-    sample_count: int = 0
+    sample_count: float = 0
 
     def add_sample(self, value: float) -> "_LogMean":
         count = self.sample_count + 1
@@ -132,7 +132,8 @@ class _LogMean(NamedTuple):
         return _LogMean(self.logarithm + change, count)
 
 
-_PROFILE = _LogMean(0.0, 1)
+_PROFILE = _LogMean(0.0, 1 / 3)
+"""A cost from the join has about three times the error variance of one step's."""
 
 
 class Calibrator:

@@ -39,6 +39,8 @@ _FIRST_STAGE_FRACTIONS = (2 / 3, 1 / 3)
 """The same for the first stage of a sliced pipeline, whose slots there limit the micro-batches in
 flight. Later stages release their slots sooner, and own its chunks (journal/wait-causes.md)."""
 
+_MIN_OWNER_SHARE = 0.1
+
 
 class MemoryBudget:
     """The memory of all nodes for one strategy. `lowerings` are for training, then validation."""
@@ -111,6 +113,10 @@ class MemoryBudget:
         seconds = np.array(columns).T
         # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
         speeds = np.minimum(1.0, 1.5 * (np.median(seconds, axis=0) / seconds).min(axis=1))
+        # An equal owner exchanges as much for its chunks as for its replica. With this share, a
+        # node whose bytes cost more ends the exchange together with the median node.
+        costs = np.array([node.network_cpu_seconds_per_gb for node in hardware.nodes]).clip(1e-9)
+        speeds = np.minimum(speeds, (2 * np.median(costs) / costs - 1).clip(_MIN_OWNER_SHARE))
         disk_elements = disk_bytes // problem.disk_bytes_per_element
         limits = OwnerLimits(self._free_bytes - task_bytes, disk_elements, speeds)
         return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)
