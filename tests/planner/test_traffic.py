@@ -1,11 +1,17 @@
 """The bytes that relays, bfloat16 and packing save, and the search's choice among them."""
 
+import json
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
+from soapstone.graph.operators.experts import Experts
 from soapstone.planner.cost import rates
 from soapstone.planner.layout import build_strategy
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
+from soapstone.planner.problem import Problem
+from soapstone.spec.job import Model
 from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
@@ -65,3 +71,16 @@ def test_the_search_relays_and_packs_on_a_slow_network():
     cluster = describe_cluster(12, host=HOSTS, **SLOW_NETWORK)
     strategy = plan_job(describe_job(batch_size=480), cluster).strategy
     assert (strategy.gradient_exchange, strategy.pack_gradients) == ("host", True)
+
+
+def test_the_first_experts_send_whole_gradients_and_later_ones_send_factors():
+    config = json.loads((Path(__file__).parents[2] / "benchmarks/models/olmoe_2b.json").read_text())
+    job = describe_job(1024, model=Model(config | {"num_hidden_layers": 3, "vocab_size": 4096}))
+    problem = Problem(job, describe_cluster(2))
+    operators = enumerate(problem.graph.operators)
+    indices = [index for index, operator in operators if isinstance(operator, Experts)]
+    first, second, third = (problem.compute_gradient_scales([i, i + 1])[0] for i in indices)
+    assert second == pytest.approx(third)
+    assert first / second == pytest.approx(
+        rates.PACKED_GRADIENT_BYTES / rates.EXPERT_GRADIENT_BYTES
+    )

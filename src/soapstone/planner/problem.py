@@ -1,6 +1,6 @@
 """A job and a cluster, with everything that all candidate strategies share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cached_property, reduce
 from itertools import chain
 from operator import attrgetter
@@ -158,10 +158,36 @@ class Problem:
         return rates.get_weight_format(self._sent_weight_bytes, is_resident)
 
     @cached_property
+    def factored_parameters(self) -> set[Parameter]:
+        """The weights of which many gradients travel as factors.
+
+        The first experts are not among them: their router reads embeddings, and uses all experts.
+        """
+        weights = (self.graph.expert_rows.keys() & op.parameters for op in self.graph.operators)
+        return set(chain(*list(filter(None, weights))[1:]))
+
+    @cached_property
     def factored_fraction(self) -> float:
-        """The part of the weights whose gradients may travel as factors."""
-        element_count = sum(parameter.region.element_count for parameter in self.graph.expert_rows)
+        """The part of the weights that is in `factored_parameters`."""
+        element_count = sum(p.region.element_count for p in self.factored_parameters)
         return element_count / self.graph.parameter_count
+
+    def compute_gradient_scales(self, cuts: Sequence[int]) -> NDArray[np.float64]:
+        """Return a gradient element's bytes in each stage between `cuts`, over the model's mean."""
+        element_counts, byte_counts = np.diff(self._gradient_prefix_sums[list(cuts)], axis=0).T
+        mean_bytes = self._gradient_prefix_sums[-1, 1] / self._gradient_prefix_sums[-1, 0]
+        return np.array(byte_counts / element_counts.clip(1) / mean_bytes)
+
+    @cached_property
+    def _gradient_prefix_sums(self) -> NDArray[np.float64]:
+        """The elements and the packed bytes of the gradients before each operator."""
+        sums = np.zeros((len(self.graph.operators) + 1, 2))
+        for row, operator in zip(sums[1:], self.graph.operators, strict=True):
+            for parameter in operator.parameters:
+                is_factored = parameter in self.factored_parameters
+                size, _ = rates.get_gradient_format(True, self.job.precision, is_factored)
+                row += np.multiply(parameter.region.element_count, (1, size))
+        return sums.cumsum(axis=0)
 
     @cached_property
     def _sent_weight_bytes(self) -> float:

@@ -138,7 +138,7 @@ def get_gradient_format(
 ) -> ElementFormat:
     """Return the costs of the packed or plain sums of a matrix. Those of int8 are half as wide.
 
-    `factored_fraction` of the elements are in `Graph.expert_rows`.
+    `factored_fraction` of the elements are in `Problem.factored_parameters`.
     """
     is_narrow = precision == Precision.INT8
     scale = 0.5 if is_narrow else 1.0

@@ -60,6 +60,7 @@ class StageLoads:
             for ends in (cuts, cuts[1:])
         )
         self._measure_tasks(packed_bytes[:-1] / input_counts, packed_bytes[1:] / output_counts)
+        self._gradient_scales = problem.compute_gradient_scales(cuts)
         self._measure_exchanges()
         self._measure_memory(live_bytes[:-1] / input_counts + live_bytes[1:] / output_counts)
         self._measure_uplinks(packed_bytes[:-1])
@@ -147,6 +148,7 @@ class StageLoads:
         ]
         rows = np.array(table)[self.group_indices, is_resident.astype(int)]
         element_bytes, element_seconds, byte_seconds, core_byte_seconds = rows.T
+        element_bytes *= self._gradient_scales if is_flush else 1.0
         message_seconds = elements / problem.mean_chunk_elements * groups.message_seconds
         pack_seconds = elements * element_seconds * groups.thread_scale
         # Some owners have one chunk more than others, and exchange it with every replica.

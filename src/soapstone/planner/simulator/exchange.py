@@ -29,6 +29,7 @@ class ExchangeModel:
         self._graph = problem.graph
         self._hardware = problem.hardware
         self._owners = owners
+        self._factored_parameters = problem.factored_parameters
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
         self._routes = ExchangeRoutes(lowering)
         self._topology = lowering.strategy.gradient_exchange
@@ -165,7 +166,7 @@ class ExchangeModel:
         totals: _Totals = defaultdict(lambda: [0.0] * _TOTAL_COUNT)
         for shard in shards:
             weight_bytes = self._graph.get_sent_encoding(shard.parameter).get_row_bytes(1)
-            is_factored = shard.parameter in self._graph.expert_rows
+            is_factored = shard.parameter in self._factored_parameters
             element_bytes, _ = self._expert_format if is_factored else self._dense_format
             peers = set()
             for chunk, peer, element_count in self._list_pieces(shard):
