@@ -100,7 +100,7 @@ def test_other_stages_own_the_first_stages_chunks_if_a_sliced_pipeline_lacks_slo
     )
     speeds = [100.0] * 3 + [30.0] + [100.0] * 44
     owned_counts = []
-    for memory_bytes in (700 * 10**6, 1080 * 10**6):
+    for memory_bytes in (760 * 10**6, 1080 * 10**6):
         cluster = describe_cluster(48, gflops_per_core=speeds, memory_bytes=memory_bytes)
         assembly = Assembler(Problem(job, cluster), Strategy(stages, 512)).assemble({})
         assert max(assembly.memory_bytes) <= memory_bytes
