@@ -126,6 +126,11 @@ class Graph:
         }
 
     @cached_property
+    def max_weight_bytes(self) -> int:
+        """The most bytes in which the whole weights of a chunk travel."""
+        return max(r.get_size_bytes(self.get_sent_encoding(p)) for _, p, r in self.chunks)
+
+    @cached_property
     def max_gradient_bytes(self) -> int:
         """The size of a buffer for a message of gradients.
 

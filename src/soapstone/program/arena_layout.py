@@ -21,12 +21,12 @@ RECEIVE_BUFFER_COUNT = 6
 STAGING_BUFFER_COUNT = 4
 """The most chunks of weights that a node has packed or rounded and not yet sent."""
 
-_DELTA_BUFFER_BYTES = 16 << 20
+_DELTA_BUFFER_BYTES = 12 << 20
 _MIN_DELTA_BUFFER_COUNT = 3
 _MAX_DELTA_BUFFER_COUNT = 32
-"""A node requests as many chunks of packed weights at a time as fit those bytes, in this range."""
+"""A node requests packed weights into as many buffers as fit those bytes, in this range."""
 
-_MAX_DELTA_CACHE_BYTES = 16 << 20
+_MAX_DELTA_CACHE_BYTES = 8 << 20
 """A miss costs an owner another packing, and makes a relay send whole weights."""
 
 _TEMPORARY_ELEMENT_BYTES = 32
@@ -202,6 +202,8 @@ class ArenaLayout(_Layout):
         item_sizes = {graph.get_sent_encoding(p).get_row_bytes(1) for p in graph.parameters}
         item_bytes = max(item_sizes) if has_deltas else min(item_sizes)
         self.weight_bytes = item_bytes * graph.max_chunk_elements
+        if graph.message_chunk_count == 1:
+            self.weight_bytes = min(self.weight_bytes, graph.max_weight_bytes)
         staging_count = STAGING_BUFFER_COUNT if has_deltas or len(item_sizes) > 1 else 0
         self.staging_buffers = [self._reserve(self.weight_bytes) for _ in range(staging_count)]
         count = _DELTA_BUFFER_BYTES // self.weight_bytes
