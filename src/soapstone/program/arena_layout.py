@@ -105,7 +105,7 @@ class StateLayout(_Layout):
             owned, (s for s in resident if not s.parameter.is_quantized and s not in sparse)
         )
         containing = _select_smaller_shards(owned, containing)
-        self.shards = self._reserve_shards(containing.values(), attrgetter("encoding"))
+        self.shards = self._reserve_shards(containing.values(), lambda _: FLOAT32)
         self.multipliers = {
             number: self._reserve(FLOAT32.get_row_bytes(region.row_count))
             for number, parameter, region in owned
