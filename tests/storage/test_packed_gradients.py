@@ -53,13 +53,24 @@ def test_arbitrary_bits_among_zeros_are_restored(unit):
 def test_link_sizes():
     narrow, wide = (generate_gradient(150, 1024, deviation) for deviation in (100, 2**28))
     assert 9.5 < 8 * measure_link_bytes(narrow, UNIT) / narrow.size < 10
-    assert measure_link_bytes(wide, UNIT) == wide.nbytes
+    assert 27 < 8 * measure_link_bytes(wide, UNIT) / wide.size < 27.6
     wide.reshape(15, 10, -1)[:, 1:] = 0
     assert measure_link_bytes(wide, UNIT) < 0.11 * wide.nbytes
+    random = np.random.default_rng(0).integers(1 << 32, size=5000, dtype=np.uint32)
+    assert measure_link_bytes(random.view(np.float32), UNIT) == random.nbytes
 
 
-def test_a_malformed_link_is_consumed_and_gives_other_values():
-    values = generate_gradient(150, 1024)
+@pytest.mark.parametrize("bit_count", [10, 19, 21, 23])
+def test_fixed_point_sums_take_their_own_width_although_they_were_rounded(bit_count):
+    sums = np.rint(np.random.default_rng(0).normal(0, 2**bit_count, 1 << 16))
+    values = (sums * (2.0**-30 * UNIT)).astype(np.float32)
+    assert 8 * measure_link_bytes(values, UNIT) / values.size < bit_count + 3.5
+    assert read_link(values.size, b"".join(iterate_records(values, UNIT))) == values.tobytes()
+
+
+@pytest.mark.parametrize("deviation", [100, 2**28])
+def test_a_malformed_link_is_consumed_and_gives_other_values(deviation):
+    values = generate_gradient(150, 1024, deviation)
     data = b"".join(iterate_records(values, UNIT))
     for changed in (data[:-1], data[:20], bytes(len(data)), b"\xff" * len(data)):
         assert read_link(values.size, changed) != values.tobytes()

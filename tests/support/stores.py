@@ -160,8 +160,11 @@ class LoggedTraining:
     def __init__(self, states):
         self.history = [copy.deepcopy(states)]
 
-    def write_step(self, stores, snapshots=(), generation=1, **options):
-        """Store the next step, as a gradient for each chunk except `snapshots`. Return its key."""
+    def write_step(self, stores, snapshots=(), generation=1, derived=(), **options):
+        """Store the next step, as a gradient for each chunk except `snapshots`. Return its key.
+
+        The gradients of the chunks `derived` end their chains.
+        """
         states = copy.deepcopy(self.history[-1])
         step = len(self.history)
         generator = np.random.default_rng(step)
@@ -169,9 +172,10 @@ class LoggedTraining:
         coefficients = Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 0.01 / step, 1.1, 1e-8)
         for number, state in states.items():
             values = generator.standard_normal(len(state.weights), np.float32)
+            values = np.ldexp(values, generator.integers(-30, 10, len(values)))  # None packs.
             apply_adamw(*state, values, coefficients)
             if number not in snapshots:
-                gradients[number] = AppliedGradient(values, coefficients)
+                gradients[number] = AppliedGradient(values, coefficients, 1.0, number in derived)
         key = StateKey(step, generation)
         digest, _ = write_states(stores, key, states, gradients=gradients, **options)
         assert digest == compute_digest(states, step)

@@ -12,6 +12,7 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import (
+    FIXED_POINT_BITS,
     LANE_COUNT,
     PACKED_BLOCK_SIZE,
     count_blocks,
@@ -35,6 +36,9 @@ _NOISE_BITS = 3
 
 _MAX_INTEGER_BITS = 30
 _MAX_EXPONENT = 253
+_FIXED_POINT_EXPONENT = 127 - FIXED_POINT_BITS
+"""The usual one of int64 sums. Rounding to float32 hides it in a block without small values."""
+
 _MAGNITUDE_MASK = 0x7FFFFFFF
 
 
@@ -46,8 +50,8 @@ def _load_multiples(values: Float32Array, index: int, inverse_unit: np.float32) 
 
 
 @inline_function
-def _find_exponent(values: Float32Array, start: int, inverse_unit: np.float32) -> int:
-    """Return the exponent of the lowest set bit of any multiple, if they all fit an int32."""
+def _find_exponents(values: Float32Array, start: int, inverse_unit: np.float32) -> tuple[int, int]:
+    """Return the exponents of the lowest and of the highest set bit of any multiple."""
     lowest = simd.broadcast(np.int32, _MAGNITUDE_MASK)
     highest = simd.broadcast(np.int32, 0)
     for index in range(start, start + PACKED_BLOCK_SIZE, LANE_COUNT):
@@ -58,7 +62,13 @@ def _find_exponent(values: Float32Array, start: int, inverse_unit: np.float32) -
         lowest = simd.select(bits != 0, simd.minimum(lowest, low_bits), lowest)
         highest = simd.maximum(highest, bits)
     exponent: Any = -np.int64(simd.max_lanes(-lowest)) >> _MANTISSA_BITS
-    top_exponent = np.int64(simd.max_lanes(highest)) >> _MANTISSA_BITS
+    top_exponent: Any = np.int64(simd.max_lanes(highest)) >> _MANTISSA_BITS
+    return exponent, top_exponent
+
+
+@inline_function
+def _check_range(exponent: int, top_exponent: int) -> int:
+    """Return `exponent` if the block's integers then fit an int32, and else `_RAW_EXPONENT`."""
     is_valid = exponent <= top_exponent <= min(exponent + _MAX_INTEGER_BITS - 1, _MAX_EXPONENT)
     return exponent if is_valid else _RAW_EXPONENT
 
@@ -82,14 +92,13 @@ def _write_block(
 ) -> bool:
     """Write the block's integers into the array at `address`. Return whether they are exact."""
     differences = simd.broadcast(np.int32, 0)
+    inverse_scale = np.float64(_get_power(_MAX_EXPONENT + 1 - exponent)) / unit
     for index in range(start, start + PACKED_BLOCK_SIZE, LANE_COUNT):
         bits = simd.bitcast(np.int32, load_columns(simd.get_address(values), index, len(values)))
         results = bits
         if exponent != _RAW_EXPONENT:
-            multiples = simd.bitcast(
-                np.float32, _load_multiples(values, index, np.float32(1 / unit))
-            )
-            results = simd.convert(np.int32, multiples * _get_power(_MAX_EXPONENT + 1 - exponent))
+            multiples = simd.convert(np.float64, simd.bitcast(np.float32, bits)) * inverse_scale
+            results = simd.convert(np.int32, simd.round_even(multiples))
         differences |= bits ^ simd.bitcast(np.int32, _restore_vector(results, exponent, unit))
         simd.store_masked(address + 4 * index, results, len(values) - index)
     return not simd.any_lane(differences != 0)
@@ -107,9 +116,13 @@ def _pack_values(
     block_count = (len(values) + PACKED_BLOCK_SIZE - 1) // PACKED_BLOCK_SIZE
     for block in range(block_count):
         start = block * PACKED_BLOCK_SIZE
-        exponent = _find_exponent(values, start, np.float32(1 / unit))
+        exponent, top_exponent = _find_exponents(values, start, np.float32(1 / unit))
+        exponent = _check_range(exponent, top_exponent)
         while not _write_block(simd.get_row_address(integers, 0), values, start, exponent, unit):
-            exponent = _RAW_EXPONENT
+            if exponent > _FIXED_POINT_EXPONENT:
+                exponent = _check_range(_FIXED_POINT_EXPONENT, top_exponent)
+            else:
+                exponent = _RAW_EXPONENT
         packed[block] = exponent
     return pack_blocks(scratch, packed[block_count:], integers, np.uint32, 4, False)[0]
 

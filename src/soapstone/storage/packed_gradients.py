@@ -2,7 +2,9 @@
 
 A link that is shorter than its chunk's float32 values is packed. It is then one record for each
 `_RECORD_ELEMENTS` values: `_HEADER`, the exponents of `kernels/factoring.py`, and its integers in
-the format of `kernels/integers.py`. Only the functions import Numba, which most readers never need.
+the format of `kernels/integers.py`. If those would be wide, `_HEADER` has `_FLOAT_UNIT`, and the
+values follow in the format of `kernels/floats.py`. Only the functions import Numba, which most
+readers never need.
 """
 
 import struct
@@ -17,7 +19,12 @@ from soapstone.kernels.constants import count_blocks, get_max_packed_bytes
 
 _RECORD_ELEMENTS = 1 << 17
 _HEADER = struct.Struct("<dI")
-"""The unit of the values, and the size of the packed integers."""
+"""The unit of the values, and the size of the packed integers or floats."""
+
+_FLOAT_UNIT = 0.0
+_SAMPLE_ELEMENTS = 4096
+_FLOAT_FRACTION = 0.86
+"""Floats pack into this part of their size. They are chosen if a record's sample takes more."""
 
 _MAX_INTEGER_BYTES = get_max_packed_bytes(1, _RECORD_ELEMENTS, 4)
 _MAX_PACKED_FRACTION = 0.9
@@ -37,15 +44,33 @@ def measure_link_bytes(values: Gradient, unit: float) -> int:
 
 def iterate_records(values: Gradient, unit: float) -> Iterator[memoryview]:
     """Yield the records of the packed link for `values`, each in memory of its own."""
-    from soapstone.kernels.factoring import pack_values
-
     for start in range(0, len(values), _RECORD_ELEMENTS):
         part = values[start : start + _RECORD_ELEMENTS]
-        integer_offset = _HEADER.size + count_blocks(len(part))
-        record = np.empty(integer_offset + get_max_packed_bytes(1, len(part), 4), np.uint8)
-        byte_count = pack_values(record[_HEADER.size :], part, unit)
-        _HEADER.pack_into(record.data, 0, unit, byte_count)
-        yield record[: integer_offset + byte_count].data
+        sample = part[:_SAMPLE_ELEMENTS]
+        record = _pack_integers(sample, unit)
+        if len(record) - _HEADER.size > _FLOAT_FRACTION * sample.nbytes:
+            yield _pack_floats(part)
+        else:
+            yield record if len(sample) == len(part) else _pack_integers(part, unit)
+
+
+def _pack_integers(values: Gradient, unit: float) -> memoryview:
+    from soapstone.kernels.factoring import pack_values
+
+    integer_offset = _HEADER.size + count_blocks(len(values))
+    record = np.empty(integer_offset + get_max_packed_bytes(1, len(values), 4), np.uint8)
+    byte_count = pack_values(record[_HEADER.size :], values, unit)
+    _HEADER.pack_into(record.data, 0, unit, byte_count)
+    return record[: integer_offset + byte_count].data
+
+
+def _pack_floats(values: Gradient) -> memoryview:
+    from soapstone.kernels.floats import pack_floats
+
+    record = np.empty(_HEADER.size + values.nbytes, np.uint8).data
+    byte_count = pack_floats(record[_HEADER.size :], values.data.cast("B"), values.itemsize)
+    _HEADER.pack_into(record, 0, _FLOAT_UNIT, byte_count)
+    return record[: _HEADER.size + byte_count]
 
 
 def read_gradient(
@@ -83,10 +108,16 @@ def read_gradient(
 
 def _unpack_record(values: Gradient, read_bytes: Callable[[int], NDArray[np.uint8]]) -> None:
     from soapstone.kernels.factoring import restore_values
+    from soapstone.kernels.floats import unpack_floats
     from soapstone.kernels.integers import add_packed_integers
 
-    head = read_bytes(_HEADER.size + count_blocks(len(values)))
-    unit, byte_count = _HEADER.unpack_from(head.data)
+    unit, byte_count = _HEADER.unpack(read_bytes(_HEADER.size).data)
+    if unit == _FLOAT_UNIT:
+        memory = values.view(np.uint8)
+        memory[len(memory) - byte_count :] = read_bytes(byte_count)
+        unpack_floats(memory.data, byte_count, values.itemsize)
+        return
+    exponents = read_bytes(count_blocks(len(values)))
     integers = np.zeros(len(values), np.int32)
     add_packed_integers(integers.reshape(1, -1), read_bytes(byte_count))
-    restore_values(values, integers, head[_HEADER.size :], unit)
+    restore_values(values, integers, exponents, unit)
