@@ -6,7 +6,7 @@ import shutil
 
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.spec.job import Checkpoint
-from soapstone.storage import writer
+from soapstone.storage import snapshots, writer
 from soapstone.storage.cluster_identity import ClusterIdentityFile
 from soapstone.storage.replica_files import REPLICA_DIRECTORY_NAME
 from tests.support.commands import read_tree, wait_until
@@ -68,6 +68,7 @@ def log_wrong_coefficients(flag_path, is_once=False):
 def skip_replay():
     """Commit logs without a replay, as the releases with format versions 1 and 2 did."""
     wrap_function(writer.StateWriter, "_request_replay", lambda *_: None)
+    wrap_function(snapshots, "derives_snapshots", lambda *_: False)
 
 
 def test_a_step_whose_log_fails_replay_is_not_committed(launcher, tmp_path):

@@ -21,6 +21,15 @@ def test_each_step_takes_a_snapshot_of_an_equal_share():
     assert snapshots == [[3], [4, 5], [8, 9], [20], [3]]
 
 
+@pytest.mark.parametrize("interval", [4, 5, 8])
+def test_a_long_log_derives_each_snapshot_that_follows_a_chain(interval):
+    schedule = SnapshotSchedule(build_job(20), 3, interval, SIZES, {3: interval, 4: 1, 5: 1, 8: 1})
+    assert schedule.list_derived_chunks(3) == [3] * (interval > 4)
+    for step in range(4, 20):
+        assert schedule.list_derived_chunks(step) == list_snapshots(schedule, step) * (interval > 4)
+    assert schedule.list_derived_chunks(20) == []
+
+
 def test_a_restart_with_the_same_chunks_continues_the_schedule():
     schedule = SnapshotSchedule(build_job(50), 9, 4, SIZES, {3: 1, 4: 4, 5: 4, 8: 3, 9: 3, 20: 2})
     assert [list_snapshots(schedule, step) for step in range(9, 13)] == [[4, 5], [8, 9], [20], [3]]

@@ -94,6 +94,9 @@ class Problem:
         self.written_bytes_per_element = durability.get_written_bytes_per_element(
             job, self.snapshot_interval
         )
+        self.sent_bytes_per_element = durability.get_sent_bytes_per_element(
+            job, self.snapshot_interval
+        )
         self.replayed_bytes_per_element = durability.get_replayed_bytes_per_element(
             self.snapshot_interval
         )

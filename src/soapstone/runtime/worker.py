@@ -339,13 +339,15 @@ class _Worker:
         if metrics.is_skipped:  # It has no gradient, so it is stored as snapshots.
             return {}
         chunks = state.graph.chunks
+        derived = set(self._snapshots.list_derived_chunks(metrics.step))
         return {
             number: AppliedGradient(
                 state.gradients[number],
                 state.update.get_coefficients(chunks[number]),
                 unit=1 / metrics.target_tokens,
+                ends_chain=number in derived,
             )
-            for number in self._snapshots.list_logged_chunks(metrics.step)
+            for number in derived.union(self._snapshots.list_logged_chunks(metrics.step))
         }
 
     def _store_step(

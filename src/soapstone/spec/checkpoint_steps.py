@@ -51,3 +51,12 @@ def is_checkpoint_step(job: Job, step: int) -> bool:
     is_backed_up = bool(job.checkpoint.backup_url) and step % get_backup_interval(job) == 0
     is_kept = step % get_kept_interval(job) == 0 or step in job.checkpoint.keep_steps
     return step == job.last_step or is_kept or is_backed_up
+
+
+def derives_snapshots(snapshot_interval: int) -> bool:
+    """Return whether a partner gets only gradients, and computes its snapshots from them.
+
+    That saves traffic and costs replay time, as a long log does. With a snapshot every 4 steps, it
+    would add a half to the replay (journal/second-copies.md).
+    """
+    return snapshot_interval > 4

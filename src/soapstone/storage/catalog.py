@@ -103,6 +103,20 @@ class Catalog:
             job = self.jobs.get(job_id)
             return job.ledger.find_unavailable(key, numbers) if job else set(numbers)
 
+    def find_log_segments(
+        self, job_id: str, key: StateKey, numbers: Iterable[int]
+    ) -> list[SegmentId]:
+        """Return the segments of the state `key` with only gradients, of the chunks `numbers`."""
+        selected = set(numbers)
+        with self.lock:
+            job = self.jobs.get(job_id)
+            return [
+                segment_id
+                for segment_id, entries in (job.entries.items() if job else ())
+                if segment_id.key == key and entries and entries.keys() <= selected
+                if not any(entry.has_snapshot for entry in entries.values())
+            ]
+
     def is_valid(self, chunk: StoredChunk) -> bool:
         """Return whether the inventory lists `chunk`. The caller holds `lock`."""
         return chunk.entry.number in self.jobs[chunk.job_id].ledger.valid_chunks[chunk.segment_id]

@@ -17,13 +17,12 @@ from typing import NamedTuple
 
 from soapstone.protocol.messages import Retain
 from soapstone.storage.catalog import StoredChunk
-from soapstone.storage.chain import Link, PieceStream, verify_links
 from soapstone.storage.disk import can_punch_holes
-from soapstone.storage.errors import ReplayError, StoreError
+from soapstone.storage.errors import StoreError
 from soapstone.storage.job_files import JobFiles
 from soapstone.storage.ledger import SegmentId
 from soapstone.storage.replay_check import connect_to_replayer, replay_in_child
-from soapstone.storage.segment import ChunkEntry
+from soapstone.storage.replayer import append_snapshot
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.connection import Connection
 
@@ -197,13 +196,8 @@ def _write_segment(
     with store.write_segment(retain.job_id, retain.generation, key) as writer:
         entries = []
         for chain in chains:
-            last = chain[-1].entry
-            link = Link(chain[0].entry.links[0].byte_count, last.links[-1].digest)
-            entries.append(ChunkEntry(last.number, writer.offset, (link,)))
             replay_in_child(store, child, chain, returns_state=True)
-            stream = PieceStream(writer.append_bytes(link.byte_count, child.receive_into))
-            if not verify_links(last.number, key.step, [link], stream):
-                raise ReplayError(f"chunk {last.number} of step {key.step} fails replay")
+            entries.append(append_snapshot(writer, chain, child))
         writer.finish(retain.job_id, key, entries)
 
 

@@ -104,13 +104,16 @@ class ChainChecked(StoreMessage, frozen=True):
 class ReplayChains(StoreMessage, frozen=True):
     """Replay the stored chains of the chunks `numbers` to the state `key`, and compare digests.
 
-    Requests of different `stream`s are served concurrently.
+    Requests of different `stream`s are served concurrently. If the request `ends_chains`, the
+    chunks' gradients of `key` have a segment of their own. The store replaces that with an fsynced
+    segment of the replayed states, or else reports all of the chunks as broken.
     """
 
     job_id: str
     key: StateKey
     numbers: tuple[NonNegativeInt, ...]
     stream: Annotated[int, msgspec.Meta(ge=0, lt=MAX_STREAM_COUNT)] = 0
+    ends_chains: bool = False
 
 
 class ChainsReplayed(StoreMessage, frozen=True):

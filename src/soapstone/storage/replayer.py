@@ -1,6 +1,7 @@
 """Replays the chains that an owner has just extended, so that no wrong redo log is committed.
 
 The replay runs in a child process, which reads the segments itself. The agent cannot load Numba.
+A replayed state becomes a snapshot only if the bytes that go to its file have the owner's digest.
 """
 
 import itertools
@@ -16,16 +17,18 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.storage import messages
 from soapstone.storage.catalog import StoredChunk
-from soapstone.storage.chain import Link, PieceStream
+from soapstone.storage.chain import Link, PieceStream, verify_links
+from soapstone.storage.deletion_barrier import DeletionBarrier
 from soapstone.storage.disk import BUFFER_BYTES, Disk, allocate_buffer
-from soapstone.storage.errors import StoreError
+from soapstone.storage.errors import ReplayError, StoreError
 from soapstone.storage.keepalive import KEEPALIVE_SECONDS, Keepalive
 from soapstone.storage.replay import load_replay_kernel, replay_chain
-from soapstone.storage.segment import read_file_range
+from soapstone.storage.segment import ChunkEntry, SegmentWriter, read_file_range
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.child_process import connect_to_child, connect_to_parent
 from soapstone.transport.connection import Connection
@@ -51,6 +54,16 @@ class _StoredChain(msgspec.Struct, frozen=True):
     extents: list[tuple[str, int, int]]
 
 
+class _ChildRequest(msgspec.Struct, frozen=True):
+    """The answer has a digest for each of `chains`, or None if a read fails.
+
+    If it `returns_states`, each chain has an answer of its own, and after a digest, the state.
+    """
+
+    chains: list[_StoredChain]
+    returns_states: bool
+
+
 class Replayer:
     """One child process for one stream of all writers. It ends when the last of them has left."""
 
@@ -66,10 +79,27 @@ class Replayer:
         """Answer `request`, or raise StoreError. Call `remove_writer` when `writer` has ended."""
         self._writers.add(writer)
         send_keepalive = Keepalive(writer, messages.ChainChecked()).send_if_due
+        start_time = time.monotonic()
+        if request.ends_chains:
+            reply = self._end_chains(request, send_keepalive)
+        else:
+            reply = self._check_chains(request, send_keepalive)
+        writer.send(replace(reply, seconds=time.monotonic() - start_time))
+
+    def remove_writer(self, writer: Connection) -> None:
+        """End the child process if `writer` was the last one to use it."""
+        if writer in self._writers:
+            with self._lock:
+                self._writers.discard(writer)
+                if not self._writers:
+                    self._close_child()
+
+    def _check_chains(
+        self, request: messages.ReplayChains, send_keepalive: Callable[..., None]
+    ) -> messages.ChainsReplayed:
         broken: list[int] = []
         wrong: list[int] = []
         byte_count = 0
-        start_time = time.monotonic()
         replays = self._iterate_replays(request, send_keepalive)
         for index, (number, chain, digest) in enumerate(replays):
             byte_count += sum(chunk.entry.byte_count for chunk in chain)
@@ -84,16 +114,54 @@ class Replayer:
             elif digest != _get_digest(chain):
                 wrong.append(number)
                 break
-        seconds = time.monotonic() - start_time
-        writer.send(messages.ChainsReplayed(tuple(broken), tuple(wrong), byte_count, seconds))
+        return messages.ChainsReplayed(tuple(broken), tuple(wrong), byte_count)
 
-    def remove_writer(self, writer: Connection) -> None:
-        """End the child process if `writer` was the last one to use it."""
-        if writer in self._writers:
-            with self._lock:
-                self._writers.discard(writer)
-                if not self._writers:
-                    self._close_child()
+    def _end_chains(
+        self, request: messages.ReplayChains, send_keepalive: Callable[..., None]
+    ) -> messages.ChainsReplayed:
+        """Replace the chains of `request` with snapshots, or leave that to their owner.
+
+        Either way their last gradients go, which would keep all earlier links on the disk.
+        """
+        store = self._store
+        chains = [store.find_chain(request.job_id, request.key, n) for n in request.numbers]
+        try:
+            self._write_snapshots(request, chains, send_keepalive)
+            byte_count = sum(chunk.entry.byte_count for chain in chains for chunk in chain)
+            reply = messages.ChainsReplayed((), (), byte_count)
+        except ReplayError:
+            reply = self._check_chains(request, send_keepalive)
+            reply = replace(reply, broken_chunks=request.numbers)
+        for segment_id in store.find_log_segments(request.job_id, request.key, request.numbers):
+            store.delete_segment(
+                request.job_id, request.key.generation, segment_id, threading.Event()
+            )
+        return reply
+
+    def _write_snapshots(
+        self,
+        request: messages.ReplayChains,
+        chains: Sequence[Sequence[StoredChunk]],
+        on_wait: Callable[[], None],
+    ) -> None:
+        """Write one segment, or raise ReplayError unless each chain replays to its digest."""
+        store = self._store
+        job_id = request.job_id
+        key = request.key
+        if not all(chains):
+            raise ReplayError(f"a chain to step {key.step} is broken")
+        before_write = DeletionBarrier(store, job_id, key).wait_for_space
+        with store.write_segment(job_id, key.generation, key, before_write) as writer:
+            writer.expect_bytes(sum(chain[0].entry.links[0].byte_count for chain in chains))
+            entries = []
+            with self._use_child(chains, on_wait, returns_states=True) as child:
+                for chain in chains:
+                    store.check_generation(job_id, key.generation)
+                    if receive_reply(child, store.disk.timeout_seconds, on_wait) == [None]:
+                        raise ReplayError(f"a chain to step {key.step} is unreadable")
+                    entries.append(append_snapshot(writer, chain, child))
+                    on_wait()
+            writer.finish(job_id, key, entries)
 
     def _iterate_replays(
         self, request: messages.ReplayChains, on_wait: Callable[[], None]
@@ -112,8 +180,23 @@ class Replayer:
         self, chains: Sequence[Sequence[StoredChunk]], on_wait: Callable[[], None]
     ) -> list[str | None]:
         """Return the digest of each replay of `chains`, or None if a read or the child fails."""
+        with suppress(ReplayError), self._use_child(chains, on_wait, returns_states=False) as child:
+            return receive_reply(child, self._store.disk.timeout_seconds, on_wait)
+        return [None] * len(chains)
+
+    @contextmanager
+    def _use_child(
+        self,
+        chains: Sequence[Sequence[StoredChunk]],
+        on_wait: Callable[[], None],
+        returns_states: bool,
+    ) -> Iterator[Connection]:
+        """Yield the child that replays `chains`. It ends unless the body reads all answers.
+
+        Raises ReplayError if the child fails, and another StoreError if it hangs.
+        """
         store = self._store
-        request = [
+        stored_chains = [
             _StoredChain(
                 chain[-1].entry.number,
                 chain[-1].segment_id.key.step,
@@ -130,13 +213,16 @@ class Replayer:
                 is_forked = self._start_child is not start_interpreter
                 start_seconds = store.disk.timeout_seconds if is_forked else MAX_START_SECONDS
                 receive_reply(self._child, start_seconds, on_wait)
-            self._child.send(request)
-            return receive_reply(self._child, store.disk.timeout_seconds, on_wait)
-        except OSError as error:
+            self._child.socket.settimeout(store.disk.timeout_seconds)
+            self._child.send(_ChildRequest(stored_chains, returns_states))
+            yield self._child
+        except Exception as error:
             self._close_child()
             if isinstance(error, TimeoutError):
                 raise StoreError(f"the process that replays redo logs hangs: {error}") from error
-            return [None] * len(chains)
+            if isinstance(error, OSError):
+                raise ReplayError(f"the process that replays redo logs failed: {error}") from error
+            raise
         finally:
             self._lock.release()
 
@@ -147,6 +233,19 @@ class Replayer:
 
 def _get_digest(chain: Sequence[StoredChunk]) -> str:
     return chain[-1].entry.links[-1].digest
+
+
+def append_snapshot(
+    writer: SegmentWriter, chain: Sequence[StoredChunk], child: Connection
+) -> ChunkEntry:
+    """Append the state of `chain` that `child` sends. Raises ReplayError for another digest."""
+    _, segment_id, last = chain[-1]
+    link = Link(chain[0].entry.links[0].byte_count, _get_digest(chain))
+    entry = ChunkEntry(last.number, writer.offset, (link,))
+    stream = PieceStream(writer.append_bytes(link.byte_count, child.receive_into))
+    if not verify_links(last.number, segment_id.key.step, [link], stream):
+        raise ReplayError(f"chunk {last.number} of step {segment_id.key.step} fails replay")
+    return entry
 
 
 def receive_reply(
@@ -179,10 +278,10 @@ def serve_replays(connection: Connection) -> None:
     with suppress(OSError):
         connection.send([])
         while True:
-            chains = connection.receive(list[_StoredChain])
+            request = connection.receive(_ChildRequest)
             on_read = Keepalive(connection, True).send_if_due
-            digests: list[str | None] = [None] * len(chains)
-            for index, chain in enumerate(chains):
+            digests: list[str | None] = [None] * len(request.chains)
+            for index, chain in enumerate(request.chains):
                 value_count = chain.links[0].byte_count // values.itemsize
                 if value_count > len(values):
                     values = np.empty(value_count, np.float32)
@@ -190,7 +289,11 @@ def serve_replays(connection: Connection) -> None:
                 with suppress(StoreError), _open_extents(disk, chain, read_buffer, on_read) as fill:
                     replay_chain(state, chain.links, fill)
                     digests[index] = format_digest(hash_chunk(chain.number, chain.step, state))
-            connection.send(digests)
+                if request.returns_states:
+                    connection.send([digests[index]])
+                    connection.send_buffers(state if digests[index] else ())
+            if not request.returns_states:
+                connection.send(digests)
 
 
 @contextmanager

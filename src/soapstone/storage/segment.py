@@ -171,11 +171,16 @@ class SegmentWriter:
         """The position in the file of the next byte."""
         return self._flushed_bytes + self.buffered_bytes
 
+    def expect_bytes(self, byte_count: int) -> None:
+        """Announce `byte_count` further bytes. A disk that they fill requires space for all."""
+        self._expected_bytes = max(self._expected_bytes, self.offset + byte_count)
+
     def append_bytes(
         self, byte_count: int, fill_piece: Callable[[memoryview], object]
     ) -> Iterator[memoryview]:
         """Let `fill_piece` produce `byte_count` bytes in the buffer, and yield each piece."""
-        stop = self._expected_bytes = self.offset + byte_count
+        self.expect_bytes(byte_count)
+        stop = self.offset + byte_count
         while self.offset < stop:
             if self.buffered_bytes == len(self._buffer):
                 self._flush_buffer()

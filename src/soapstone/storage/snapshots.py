@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 
 from soapstone.protocol.messages import StartWorker
 from soapstone.protocol.ranges import iterate_chunks
-from soapstone.spec.checkpoint_steps import is_checkpoint_step
+from soapstone.spec.checkpoint_steps import derives_snapshots, is_checkpoint_step
 from soapstone.spec.job import Job
 
 
@@ -64,10 +64,18 @@ class SnapshotSchedule:
 
     def list_logged_chunks(self, step: int) -> list[int]:
         """Return the chunks for which `step` stores a gradient. Steps that stay keep no log."""
+        return [number for number in self._list_chains(step) if not self._is_due(number, step)]
+
+    def list_derived_chunks(self, step: int) -> list[int]:
+        """Return the chunks whose snapshot of `step` the partner computes from its own chain."""
+        numbers = self._list_chains(step) if derives_snapshots(self._interval) else []
+        return [number for number in numbers if self._is_due(number, step)]
+
+    def _list_chains(self, step: int) -> list[int]:
+        """Return the chunks that have a chain which `step` may extend."""
         if is_checkpoint_step(self._job, step):
             return []
-        return [number for number in self._phases if not self._needs_snapshot(number, step)]
+        return [n for n in self._phases if step != self._first_step or n in self._extended_chunks]
 
-    def _needs_snapshot(self, number: int, step: int) -> bool:
-        has_no_chain = step == self._first_step and number not in self._extended_chunks
-        return has_no_chain or self._phases[number] == step % self._interval
+    def _is_due(self, number: int, step: int) -> bool:
+        return self._phases[number] == step % self._interval

@@ -27,11 +27,14 @@ class AppliedGradient(NamedTuple):
     """The gradient and the `Coefficients` that turned a chunk's previous state into its current.
 
     Any `unit` is correct. The link is short if `values` / `unit` have few significant bits.
+    If the gradient `ends_chain`, every holder stores a snapshot. Only the replaying holder gets the
+    gradient, which is several times shorter, and derives its snapshot from that.
     """
 
     values: NDArray[np.float32]
     coefficients: tuple[float, ...]
     unit: float = 1.0
+    ends_chain: bool = False
 
 
 class StateWriter:
@@ -51,7 +54,7 @@ class StateWriter:
         stream: The index of the replayer in `replaying_holder`.
 
     Attributes:
-        sent_bytes: The bytes that the last write sent to each store.
+        sent_bytes: The bytes that the last write sent to `replaying_holder`, or to each store.
         disk_seconds: The time that each holder's disk took for the last write.
         replayed_bytes: The bytes that `replaying_holder` read for the last write.
         replay_seconds: The time of that replay by holder, if there was one.
@@ -94,6 +97,9 @@ class StateWriter:
         self._stream = stream
         self._connections = list(map(create_connection, holders))
         self._replay_connection = create_connection(replaying_holder) if replaying_holder else None
+        self._deriving = [item for item in self._connections if item.holder == replaying_holder]
+        self._targets = self._connections  # Of the segment that is being written.
+        self._store_names: dict[str, str] = {}  # What each holder's store calls itself.
         self._pending_replay_count = 0
         self._batch: list[memoryview] = []
         self._batch_bytes = 0
@@ -121,22 +127,36 @@ class StateWriter:
         for connection in self._connections:
             connection.busy_seconds = 0.0
             self.disk_seconds[connection.holder] = 0.0
+        others = [item for item in self._connections if item not in self._deriving]
+        logged = {n: gradient for n, gradient in gradients.items() if not gradient.ends_chain}
+        derived = gradients.keys() - logged.keys() if self._deriving and others else set()
+        segments = list(map(list, groups or [self._states]))
+        # The longest chains go first. Snapshots need no replay, so they hide the others' replays.
+        derived_segments = list(filter(None, ([n for n in s if n in derived] for s in segments)))
+        derived_digests = []
+        for numbers in derived_segments:
+            derived_digests.append(self._write_segment(key, numbers, gradients, self._deriving)[0])
+            self._request_replay(key, numbers, ends_chains=True)
         digests = []
         broken = set[int]()
-        # A group without gradients needs no replay, so writing it last hides the others' replays.
-        segments = map(list, groups or [self._states])
-        for numbers in sorted(segments, key=gradients.keys().isdisjoint):
-            digest, replies = self._write_segment(key, numbers, gradients)
+        segments = [rest for s in segments if (rest := [n for n in s if n not in derived]) or not s]
+        for numbers in sorted(segments, key=logged.keys().isdisjoint):
+            digest, replies = self._write_segment(key, numbers, logged, self._connections)
             digests.append(digest)
             broken.update(*(reply.broken_chunks for reply in replies))
-            self._request_replay(key, [n for n in numbers if n in gradients and n not in broken])
+            self._request_replay(key, [n for n in numbers if n in logged and n not in broken])
+        for numbers, expected_digest in zip(derived_segments, derived_digests, strict=True):
+            digest, replies = self._write_segment(key, numbers, {}, others)
+            if digest != expected_digest:
+                raise CorruptionError(f"the state of step {key.step} changed while it was stored")
+            digests.append(digest)
+            broken.update(*(reply.broken_chunks for reply in replies))
         broken.update(self._finish_replays(key))
         if broken:
-            _, replies = self._write_segment(key, sorted(broken), {})
-        for reply in replies:
-            if reply.broken_chunks:
-                raise StoreWriteError(reply.holder, f"it lost chunks {sorted(reply.broken_chunks)}")
-        return sum_digests(digests), tuple(reply.holder for reply in replies)
+            for reply in self._write_segment(key, sorted(broken), {}, self._connections)[1]:
+                if lost := sorted(reply.broken_chunks):
+                    raise StoreWriteError(reply.holder, f"it lost chunks {lost}")
+        return sum_digests(digests), tuple(self._store_names[c.holder] for c in self._connections)
 
     def close(self) -> None:
         """Close the connections."""
@@ -144,9 +164,14 @@ class StateWriter:
             connection.close()
 
     def _write_segment(
-        self, key: StateKey, numbers: Iterable[int], gradients: Mapping[int, AppliedGradient]
+        self,
+        key: StateKey,
+        numbers: Iterable[int],
+        gradients: Mapping[int, AppliedGradient],
+        targets: list[HolderConnection],
     ) -> tuple[str, list[messages.SegmentStored]]:
-        """Return the digest of the chunks `numbers`, and each store's reply."""
+        """Return the digest of the chunks `numbers`, and the reply of each of `targets`."""
+        self._targets = targets
         links = tuple(self._build_link(n, key.step, gradients.get(n)) for n in numbers)
         base = self._base_key
         base_generation = (
@@ -162,12 +187,14 @@ class StateWriter:
         self._send_batch()
         self._verify_chunks([link.number for link in links])
         self._send_message(messages.SegmentEnd(sum_digests(checksums)))
-        return sum_digests(digests), list(map(self._receive_reply, self._connections))
+        return sum_digests(digests), list(map(self._receive_reply, targets))
 
-    def _request_replay(self, key: StateKey, numbers: list[int]) -> None:
+    def _request_replay(self, key: StateKey, numbers: list[int], ends_chains: bool = False) -> None:
         """Start the replay of the stored chains `numbers`, without waiting for its result."""
         if self._replay_connection and numbers:
-            request = messages.ReplayChains(self._job_id, key, tuple(numbers), self._stream)
+            request = messages.ReplayChains(
+                self._job_id, key, tuple(numbers), self._stream, ends_chains
+            )
             self._replay_connection.send_message(request)
             self._pending_replay_count += 1
 
@@ -230,20 +257,22 @@ class StateWriter:
 
     def _send_batch(self) -> None:
         self._wait_for_turn()
-        for connection in self._connections:
+        for connection in self._targets:
             connection.send_buffers(self._batch)
         self.progress_count += self._batch_bytes
-        self.sent_bytes += self._batch_bytes
+        if all(connection in self._targets for connection in self._deriving):
+            self.sent_bytes += self._batch_bytes
         self._batch = []
         self._batch_bytes = 0
 
     def _send_message(self, message: messages.StoreMessage) -> None:
-        for connection in self._connections:
+        for connection in self._targets:
             connection.send_message(message)
 
     def _receive_reply(self, connection: HolderConnection) -> messages.SegmentStored:
         reply: messages.SegmentStored = connection.receive_reply(messages.SegmentStored)
         self.disk_seconds[connection.holder] += reply.disk_seconds
+        self._store_names[connection.holder] = reply.holder
         return reply
 
 

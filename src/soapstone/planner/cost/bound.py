@@ -38,6 +38,7 @@ def compute_lower_bound(problem: Problem) -> LowerBound:
             speeds[:shard_count]
         )
     copy_bytes = problem.graph.parameter_count * problem.written_bytes_per_element
+    sent_bytes = problem.graph.parameter_count * problem.sent_bytes_per_element
     disk_rate = sum(
         1 / (s * n)
         for s, n in zip(hardware.disk_byte_seconds, hardware.nodes_per_disk, strict=True)
@@ -51,5 +52,5 @@ def compute_lower_bound(problem: Problem) -> LowerBound:
             "one sample's passes",
         ),
         LowerBound(min(2, len(hardware)) * copy_bytes / disk_rate, "disks"),
-        LowerBound(copy_bytes / link_rate * (len(link_rates) > 1), "network"),
+        LowerBound(sent_bytes / link_rate * (len(link_rates) > 1), "network"),
     )

@@ -4,11 +4,12 @@ from itertools import chain
 from statistics import fmean
 from typing import NamedTuple
 
+from soapstone.graph.encoding import FLOAT32
 from soapstone.graph.graph import Graph
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
-from soapstone.spec.checkpoint_steps import count_required_checkpoints
+from soapstone.spec.checkpoint_steps import count_required_checkpoints, derives_snapshots
 from soapstone.spec.job import Job
 from soapstone.spec.precision import Precision
 
@@ -51,9 +52,20 @@ def measure_model_work(job: Job, graph: Graph) -> ModelWork:
 
 
 def get_written_bytes_per_element(job: Job, snapshot_interval: int) -> float:
-    """Return the mean bytes that a step adds to one copy."""
+    """Return the mean bytes that a step adds to one copy, if no floats pack."""
     is_packed = job.precision == Precision.INT8
     link_bytes = rates.LOGGED_GRID_BYTES if is_packed else rates.GRADIENT_BYTES_PER_ELEMENT
+    gradient_bytes = (snapshot_interval - 1) * link_bytes
+    return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
+
+
+def get_sent_bytes_per_element(job: Job, snapshot_interval: int) -> float:
+    """Return the mean bytes that a step sends to the second holder."""
+    link_bytes = rates.GRADIENT_BYTES_PER_ELEMENT * rates.get_packed_fraction(FLOAT32)
+    if job.precision == Precision.INT8:
+        link_bytes = rates.LOGGED_GRID_BYTES
+    if derives_snapshots(snapshot_interval):
+        return link_bytes
     gradient_bytes = (snapshot_interval - 1) * link_bytes
     return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
 
@@ -63,8 +75,9 @@ def get_replayed_bytes_per_element(snapshot_interval: int) -> float:
 
     A packed gradient takes as long as its float32 bytes.
     """
-    gradient_bytes = snapshot_interval / 2 * rates.GRADIENT_BYTES_PER_ELEMENT
-    return (1 - 1 / snapshot_interval) * (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes)
+    chain_count = snapshot_interval - (not derives_snapshots(snapshot_interval))
+    gradient_bytes = (chain_count + 1) / 2 * rates.GRADIENT_BYTES_PER_ELEMENT
+    return chain_count / snapshot_interval * (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes)
 
 
 def get_log_bytes_per_element(snapshot_interval: int) -> int:
@@ -141,15 +154,16 @@ def _compute_time_ratio(
         snapshot_interval
     )
     core_seconds = disk_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
-    # One copy is both sent and received.
+    sent_bytes = work.parameter_count * get_sent_bytes_per_element(job, snapshot_interval)
+    # They are both sent and received.
     core_seconds += fmean(
-        hardware.get_driver_seconds(n, written_bytes / len(nodes), 0) for n in nodes
+        hardware.get_driver_seconds(n, 2 * sent_bytes / len(nodes), 0) for n in nodes
     )
     disk_rate = sum(1 / (hardware.disk_byte_seconds[n] * hardware.nodes_per_disk[n]) for n in nodes)
     link_rates = {
         node.host: 1 / hardware.nic_byte_seconds[n] for n, node in enumerate(hardware.nodes)
     }
-    transfer_seconds = max(disk_bytes / disk_rate, written_bytes / (2 * sum(link_rates.values())))
+    transfer_seconds = max(disk_bytes / disk_rate, sent_bytes / sum(link_rates.values()))
     required_seconds = max(
         core_seconds / _MAX_CORE_FRACTION, transfer_seconds / _MAX_TRANSFER_FRACTION
     )

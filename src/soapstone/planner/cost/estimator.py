@@ -148,7 +148,7 @@ class _Estimator:
         )
 
     def _measure_stores(self, owned: Array) -> tuple[Array, Array, float, Array]:
-        """Return each group's state and disk bytes, the longest store, and each uplink's seconds.
+        """Return each group's moved and disk bytes, the longest store, and each uplink's seconds.
 
         A node also stores the state of its partner, which is half of the cluster away.
         """
@@ -167,12 +167,14 @@ class _Estimator:
         seconds = max(seconds.max(), ((own_bytes + held_bytes) * disk_seconds).max())
         partners = [group.nodes[held[group.nodes].argmax()] for group in groups]
         racks = np.array(hardware.rack_numbers)
-        sent_bytes = np.bincount(racks, own_bytes * (racks != np.roll(racks, -distance)))
+        sent_elements = np.bincount(racks, elements * (racks != np.roll(racks, -distance)))
         return (
-            (owned + held[partners]) * problem.written_bytes_per_element,
+            (owned + held[partners]) * problem.sent_bytes_per_element,
             own_bytes[partners] + held_bytes[partners],
             seconds + rates.COMMIT_SECONDS + rates.COMMIT_CPU_SECONDS,
-            np.multiply(sent_bytes, hardware.uplink_byte_seconds),
+            np.multiply(
+                sent_elements, problem.sent_bytes_per_element * hardware.uplink_byte_seconds
+            ),
         )
 
     def _count_slots(self, least_bytes: Array) -> tuple[Array, bool]:

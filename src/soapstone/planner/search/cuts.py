@@ -96,7 +96,7 @@ class _Cutter:
         )
         work_fractions = balance.list_work_fractions(len(numbers))
         element_bytes = sum(problem.get_format(True, flag)[0] for flag in (False, True))
-        written_bytes = problem.written_bytes_per_element / 2
+        stored_bytes = problem.sent_bytes_per_element / 2
         # The factors on a style's prefix costs that give a stage's seconds, state and slots.
         factors = np.zeros((3, len(stages), len(StageCost._fields)))
         byte_seconds = np.zeros(len(stages))
@@ -110,7 +110,7 @@ class _Cutter:
             factors[0, index, :6] = (share, share, share, *transfer_seconds)
             # A node also exchanges, updates and stores its stage's parameters.
             factors[0, index, Column.EXCHANGED_ELEMENTS] = cost.core_seconds * (
-                element_bytes + (written_bytes - element_bytes) / len(group.replicas)
+                element_bytes + (stored_bytes - element_bytes) / len(group.replicas)
             )
             arena_share = 1 / max(1, stage.group.arena_bytes)
             resident_bytes = sum(problem.resident_bytes[: stage.residency])

@@ -43,6 +43,7 @@ class ExchangeModel:
         self.flushed_bytes = 0.0
         self._has_deltas = lowering.strategy.has_weight_deltas
         self._written_bytes_per_element = problem.written_bytes_per_element
+        self._sent_bytes_per_element = problem.sent_bytes_per_element
         self._replayed_bytes_per_element = problem.replayed_bytes_per_element
         preparations = (p for t in chain(*lowering.templates) for p in t.preparations.values())
         self._prepared_bytes = {item.shard: item.size_bytes for item in preparations}
@@ -110,7 +111,7 @@ class ExchangeModel:
         usage = create_usage()
         byte_count = element_count * self._written_bytes_per_element
         partner = self.get_partner(node)
-        hardware.add_transfer(usage, node, partner, byte_count, 1)
+        hardware.add_transfer(usage, node, partner, element_count * self._sent_bytes_per_element, 1)
         thread_seconds = 0.0
         for holder in {node, partner}:
             resources = hardware.node_resources[holder]
