@@ -3,12 +3,14 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.planner.planning import build_plan, find_plan, plan_job
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.candidates import Explorer
 from soapstone.planner.search.layer_pipelines import PipelineBuilder, PipelineShape
 from soapstone.program.checker import check_strategy
+from soapstone.spec.job import Model
 from soapstone.spec.precision import Precision
 from tests.support.planning import describe_cluster, describe_job
 
@@ -78,6 +80,22 @@ def test_equal_stages_get_equal_sums_of_speeds():
     _, *layers, _, _ = build_pipeline(describe_cluster(96, gflops_per_core=speeds)).stages
     sums = [sum(speeds[node] for node in list_nodes(stage)) for stage in layers]
     assert max(sums) - min(sums) < max(speeds)
+
+
+def test_the_head_owns_the_first_experts_whose_replicas_are_in_all_racks():
+    config = JOB.model.config | {"model_type": "olmoe", "num_experts": 16, "num_experts_per_tok": 2}
+    job = replace(JOB, model=Model(config), precision=Precision.BFLOAT16, global_batch_size=64)
+    cluster = describe_cluster(
+        64, nodes_per_rack=16, uplink_gbit_s=6, network_cpu_seconds_per_gb=8.0
+    )
+    plan, problem, *_ = find_plan(job, cluster, is_quick=True)
+    _, first, *_, head = plan.strategy.stages
+    assert len({node // 16 for node in list_nodes(first)}) == 4
+    survivors = cluster.select_nodes(cluster.nodes[:-1])
+    for item in (plan, plan_job(job, survivors, previous=plan, keeps_stages=True)):
+        chunks = zip(problem.graph.chunks, item.list_owners(), strict=True)
+        owners = [node for chunk, node in chunks if "layers.0.mlp.experts" in chunk.parameter.name]
+        assert sum(node in list_nodes(head) for node in owners) > 0.8 * len(owners)
 
 
 def test_a_wide_head_keeps_the_slices_of_the_other_stages():

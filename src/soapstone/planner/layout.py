@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
+from heapq import heapreplace
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.node_groups import NodeGroup
 from soapstone.planner.cost.operator_costs import Array, Column, StageCost
+from soapstone.planner.problem import Problem
 from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
 
 
@@ -77,7 +79,8 @@ class Layout(NamedTuple):
     """Stage i has `stages[i]` and the operators from `cuts[i]` to `cuts[i + 1]`.
 
     The groups of two stages are the same or have no common node. If the layout `shares_head`, the
-    operators after the last cut are one more stage, on the replicas of all groups.
+    operators after the last cut are one more stage, on the replicas of all groups. The nodes of the
+    last stage own the chunks of the operators `delegated_operators`, as far as they have space.
     """
 
     stages: tuple[Placement, ...]
@@ -85,6 +88,7 @@ class Layout(NamedTuple):
     exchange: ExchangeName
     shares_head: bool = False
     lane_count: int = 1
+    delegated_operators: range = range(0)
 
     @property
     def tokens(self) -> int:
@@ -108,6 +112,20 @@ class Layout(NamedTuple):
         last = self.stages[-1]
         head = last._replace(group=last.group.join_groups(self.list_groups()), is_deferred=False)
         return (*self.stages, head), (*self.cuts, len(last.style.splits))
+
+    def list_delegated_owners(self, problem: Problem) -> dict[int, int]:
+        """Return an owner for each chunk of `delegated_operators`, with fewer on slow nodes."""
+        graph = problem.graph
+        operators = (graph.operators[index] for index in self.delegated_operators)
+        parameters = dict.fromkeys(p for operator in operators for p in operator.parameters)
+        speeds = problem.node_speeds
+        loads = [(0.0, node) for node in sorted(self.stages[-1].group.nodes)]
+        owners = {}
+        for number, _, region in (c for p in parameters for c in graph.chunks_by_parameter[p]):
+            load, node = loads[0]
+            owners[number] = node
+            heapreplace(loads, (load + region.element_count / speeds[node], node))
+        return owners
 
     def build_strategy(self, hardware: Hardware) -> Strategy:
         """Return the strategy that workers can run."""

@@ -1,5 +1,6 @@
 """The time, traffic and memory of all stages of a layout, as arrays with one value a stage."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -53,6 +54,7 @@ class StageLoads:
             columns = [Column.WEIGHT_ELEMENTS, Column.OWNED_ELEMENTS]
             costs[columns, 0] -= self.stages[0].style.costs[0, columns]
         self.owned_elements = costs[Column.OWNED_ELEMENTS] / self.groups.replica_count
+        self._delegated_fractions = self._delegate_chunks(cuts)
         live_bytes = np.take(problem.structure.live_bytes, cuts) * layout.tokens
         packed_bytes = np.take(problem.structure.packed_bytes, cuts) * layout.tokens
         input_counts, output_counts = (
@@ -64,6 +66,20 @@ class StageLoads:
         self._measure_exchanges()
         self._measure_memory(live_bytes[:-1] / input_counts + live_bytes[1:] / output_counts)
         self._measure_uplinks(packed_bytes[:-1])
+
+    def _delegate_chunks(self, cuts: Sequence[int]) -> Array:
+        """Move the layout's delegated elements to the last stage. Return each stage's fraction."""
+        delegated = self._layout.delegated_operators
+        if not delegated:
+            return np.zeros(len(self.stages))
+        element_counts = self.stages[0].style.prefix_costs[:, Column.OWNED_ELEMENTS]
+        moved = np.diff(element_counts[np.clip(cuts, delegated.start, delegated.stop)])
+        fractions: Array = moved / np.diff(element_counts[list(cuts)]).clip(1)
+        node_counts = self.groups.replica_count * self.groups.width
+        moved = fractions * self.owned_elements
+        self.owned_elements -= moved
+        self.owned_elements[-1] += moved @ node_counts / node_counts[-1]
+        return fractions
 
     def _measure_tasks(self, input_bytes: Array, output_bytes: Array) -> None:
         groups = self.groups
@@ -108,6 +124,7 @@ class StageLoads:
         owned = self.owned_elements
         weights = costs[Column.WEIGHT_ELEMENTS]
         remote = costs[Column.EXCHANGED_ELEMENTS] * (1 - owned / weights.clip(1)).clip(0)
+        remote *= 1 - self._delegated_fractions / 2  # Such a node sends or receives, but not both.
         has_weights = self._residency > Residency.NONE
         has_sums = self._residency == Residency.BOTH
         fetch = self._get_exchange(remote, has_weights, is_flush=False)

@@ -280,7 +280,7 @@ class _Search:
             assembly, simulation, _ = simulate_strategy(
                 problem,
                 strategy or layout.build_strategy(problem.hardware),
-                {},
+                layout.list_delegated_owners(problem),
                 layout.lane_count,
                 slices,
             )

@@ -5,13 +5,15 @@ whose bytes cost the most take the stages with few parameters (journal/layer-pip
 """
 
 import dataclasses
-from collections.abc import Sequence
-from itertools import groupby, pairwise
+from collections.abc import Iterable, Sequence
+from itertools import chain, groupby, islice
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from soapstone.planner.cost.operator_costs import Array, Column
+from soapstone.planner.cost.operator_costs import Column
 from soapstone.planner.layout import (
     Layout,
     Placement,
@@ -23,7 +25,7 @@ from soapstone.planner.layout import (
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.blocks import COPY_COUNT, list_block_starts, sum_work_fractions
 from soapstone.planner.search.candidates import Candidate, Explorer
-from soapstone.planner.search.shapes import Shape
+from soapstone.planner.search.shapes import Shape, divide_replicas
 from soapstone.planner.search.styles import StyleSearch
 from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
 from soapstone.spec.plan import ExchangeName, Phase, Split
@@ -36,7 +38,16 @@ _MIN_GAIN = 0.04
 """A shape replaces the first one only if its estimate is this much faster, the usual error."""
 
 _SMALL_STAGE_FRACTION = 0.6
-"""A stage is small if each of its nodes has less than this part of the median's parameters."""
+"""A stage is small if it has less than this part of the median's parameters.
+
+The head counts as small too, because its exchange overlaps the others' tasks.
+"""
+
+_MIN_DELEGATED_RATIO = 1.2
+"""If the first MLP's gradients are so much larger than the others, the head's nodes own its stage.
+
+Its exchange would otherwise end the step alone. Those nodes have ended their own by then.
+"""
 
 _FIRST_STAGE_MARGIN = 1.3
 """The factor on the few nodes of a small first stage, which begins and ends each step."""
@@ -134,9 +145,12 @@ class PipelineBuilder:
         has_tiles = shape.tokens > (operators[-1].tile_tokens or shape.tokens)
         cuts += [len(operators) - 1 - has_tiles, len(operators)]
         widths = [1] * (len(cuts) - 2) + [shape.head_width]
-        groups = _NodeAssignment(problem, style, cuts, widths).list_groups(self._builder.node_order)
-        if any(len(nodes) < width for nodes, width in zip(groups, widths, strict=True)):
+        if sum(widths) > len(problem.hardware):
             return None
+        scales = problem.compute_gradient_scales(cuts)[1:-1]
+        is_delegated = scales[0] > _MIN_DELEGATED_RATIO * np.median(scales)
+        assignment = _NodeAssignment(problem, style, cuts, widths)
+        groups = assignment.list_groups(self._builder.node_order, [1] * int(is_delegated))
         count = get_micro_batch_count(problem.job, shape.tokens)
         stages = []
         for nodes, width in zip(groups, widths, strict=True):
@@ -149,92 +163,91 @@ class PipelineBuilder:
                     style, splits=(*style.splits[:-2], Split(), style.splits[-1])
                 )
             stages.append(Placement(group, style, Residency.BOTH, is_deferred=True))
-        return Layout(tuple(stages), tuple(cuts), shape.exchange)
+        delegated = range(cuts[1], cuts[2] if is_delegated else 0)
+        return Layout(tuple(stages), tuple(cuts), shape.exchange, delegated_operators=delegated)
 
 
 class _NodeAssignment:
-    """Gives the stages between `cuts` nodes whose speeds add up in proportion to their work."""
+    """Gives the stages between `cuts` nodes in proportion to their work, for replicas of `widths`.
+
+    It divides counts and not measured speeds, whose errors would leave some stage a node short.
+    """
 
     def __init__(
         self, problem: Problem, style: Style, cuts: Sequence[int], widths: Sequence[int]
     ) -> None:
         hardware = problem.hardware
         self._racks = hardware.rack_numbers
-        self._widths = widths
         costs = np.diff(style.prefix_costs[list(cuts)], axis=0)
         seconds = costs[:, : len(Phase)].sum(axis=1)
         cut_bytes = 2.0 * style.tokens * np.take(problem.structure.live_bytes, cuts)
         cut_bytes[-2] *= widths[-1]
         moved_bytes = cut_bytes[:-1] + cut_bytes[1:]
-        self._byte_seconds = np.array(
-            [
-                hardware.get_cpu_byte_seconds(i, False) / n.cores
-                for i, n in enumerate(hardware.nodes)
-            ]
+        cores = np.array([node.cores for node in hardware.nodes])
+        byte_seconds = [hardware.get_cpu_byte_seconds(n, False) for n in range(len(cores))] / cores
+        node_seconds = (
+            seconds.sum() / np.array(problem.node_speeds) + moved_bytes.sum() * byte_seconds
         )
-        self._speeds: Array = 1 / (
-            seconds.sum() / np.array(problem.node_speeds) + moved_bytes.sum() * self._byte_seconds
-        )
-        works = seconds + moved_bytes * np.median(self._byte_seconds)
-        element_counts = costs[:, Column.EXCHANGED_ELEMENTS] / widths
+        self._speeds = 1 / node_seconds
+        self._costs = byte_seconds / byte_seconds.mean() + node_seconds / node_seconds.mean()
+        self._works = seconds + moved_bytes * np.median(byte_seconds)
+        element_counts = costs[:, Column.EXCHANGED_ELEMENTS]
         self._is_small = element_counts < _SMALL_STAGE_FRACTION * np.median(element_counts)
-        works[0] *= _FIRST_STAGE_MARGIN if self._is_small[0] else 1.0
-        self._demands = works * self._speeds.sum() / works.sum()
+        self._works[0] *= _FIRST_STAGE_MARGIN if self._is_small[0] else 1.0
+        self._is_small[-1] = True
+        self._sizes = self._count_nodes(widths[-1])
         self._groups: list[list[int]] = [[] for _ in widths]
 
-    def list_groups(self, nodes: Sequence[int]) -> list[list[int]]:
+    def list_groups(self, nodes: Sequence[int], spread: list[int]) -> list[list[int]]:
         """Return each stage's nodes. `nodes` has those of each rack together.
 
-        Each rack takes as many of the large stages as it can hold whole, so that their exchanges
-        do not cross an uplink. The nodes that the racks have left take all other stages.
+        The `spread` stages get the best nodes of all racks, so that all uplinks share their bytes.
+        Each rack then takes as many other large stages as it can hold whole, so that their
+        exchanges do not cross an uplink. The nodes that the racks have left take all other stages.
         """
-        *stages, head = range(len(self._groups))
+        stages = [stage for stage in range(len(self._groups)) if stage not in spread]
+        racks = [self._sort_by_cost(rack) for _, rack in groupby(nodes, self._racks.__getitem__)]
+        ranks = {node: (i + 0.5) / len(rack) for rack in racks for i, node in enumerate(rack)}
+        best = sorted(self._sort_by_cost(nodes), key=ranks.__getitem__)[: self._sizes[spread].sum()]
+        self._balance_stages(spread, best)
         large = [stage for stage in stages if not self._is_small[stage]]
         remaining: list[int] = []
-        excess = 0.0
-        for _, members in groupby(nodes, self._racks.__getitem__):
-            rack = self._sort_by_cost(list(members))
-            speeds = self._speeds[rack]
-            demands = self._demands[large].cumsum()
-            count = int(demands.searchsorted(speeds.sum() + speeds.mean() / 2))
-            size = self._count_nodes(rack, demands[count - 1] - excess) if count else 0
-            excess += speeds[:size].sum() - self._demands[large[:count]].sum()
+        for members in racks:
+            rack = [node for node in members if node not in best]
+            count = int(self._sizes[large].cumsum().searchsorted(len(rack), side="right"))
+            size = self._sizes[large[:count]].sum()
             self._balance_stages(large[:count], rack[:size])
             remaining += rack[size:]
             del large[:count]
-        by_cost = self._sort_by_cost(remaining)
-        size = self._count_nodes(by_cost, self._demands[large].sum() - excess) if large else 0
-        cheapest = set(by_cost[:size])
-        self._fill_stages(large, [node for node in remaining if node in cheapest])
+        worst = self._sort_by_cost(remaining)[self._sizes[large].sum() :]
         small = [stage for stage in stages if self._is_small[stage]]
-        others = by_cost[size:]
-        size = max(len(small), self._count_nodes(others, self._demands[small].sum()))
-        size += (len(others) - size) % self._widths[head] * bool(small)
-        self._balance_stages(small, others[:size])
-        self._groups[head] = others[size:]
+        ordered = chain((node for node in remaining if node not in worst), worst)
+        for stage in large + small:
+            self._groups[stage] = list(islice(ordered, self._sizes[stage]))
         return self._groups
 
-    def _sort_by_cost(self, nodes: list[int]) -> list[int]:
+    def _count_nodes(self, head_width: int) -> NDArray[np.int64]:
+        """Return each stage's node count, given that small stages get the slowest nodes."""
+        speeds = self._speeds[self._sort_by_cost(range(len(self._speeds)))]
+        small_fraction = self._works[self._is_small].sum() / self._works.sum()
+        small_speed = speeds[-ceil(small_fraction * len(speeds)) :].mean()
+        large_speed = speeds[: ceil((1 - small_fraction) * len(speeds))].mean()
+        *loads, head_load = self._works / np.where(self._is_small, small_speed, large_speed)
+        head_size = divide_replicas([*loads, head_load], len(speeds))[-1]
+        head_size = max(head_width, head_size - head_size % head_width)
+        return np.array([*divide_replicas(loads, len(speeds) - head_size), head_size])
+
+    def _sort_by_cost(self, nodes: Iterable[int]) -> list[int]:
         """Return `nodes` in ascending order of the time that their exchanges and tasks take."""
-        costs = self._byte_seconds / self._byte_seconds.mean() + self._speeds.mean() / self._speeds
-        return sorted(nodes, key=costs.item)
-
-    def _count_nodes(self, nodes: list[int], demand: float) -> int:
-        """Return how many of the first `nodes` have about the total speed `demand`."""
-        return int(abs(np.cumsum([0, *self._speeds[nodes]]) - demand).argmin())
-
-    def _fill_stages(self, stages: list[int], nodes: list[int]) -> None:
-        """Give each of `stages` consecutive `nodes`, so that it has the fewest racks."""
-        ends = self._demands[stages].cumsum()
-        ends *= self._speeds[nodes].sum() / ends.max(initial=1e-30)
-        bounds = [0, *(self._count_nodes(nodes, end) for end in ends)]
-        for stage, (start, stop) in zip(stages, pairwise(bounds), strict=True):
-            self._groups[stage] = nodes[start:stop]
+        return sorted(nodes, key=self._costs.item)
 
     def _balance_stages(self, stages: list[int], nodes: list[int]) -> None:
-        """Give `nodes`, fastest first, each to the one of `stages` that has the least speed."""
-        totals = dict.fromkeys(stages, 0.0)
+        """Give `nodes`, fastest first, each to the one of `stages` that needs the fastest."""
+        total_speed, total_work = self._speeds[nodes].sum(), self._works[stages].sum()
+        needs = {stage: total_speed * self._works[stage] / total_work for stage in stages}
+        counts = {stage: self._sizes[stage] for stage in stages}
         for node in sorted(nodes, key=lambda node: -self._speeds[node]):
-            stage = min(stages, key=lambda stage: totals[stage] / self._demands[stage])
-            totals[stage] += self._speeds[node]
+            stage = max(filter(counts.get, stages), key=lambda stage: needs[stage] / counts[stage])
+            needs[stage] -= self._speeds[node]
+            counts[stage] -= 1
             self._groups[stage].append(node)
