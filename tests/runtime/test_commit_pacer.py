@@ -12,6 +12,14 @@ from soapstone.runtime.peers import Peers
 from tests.support.memory_mesh import MemoryNetwork
 
 
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    clock.sleep = lambda seconds: setattr(clock, "now", clock.now + seconds)
+    monkeypatch.setattr(commit_pacer, "time", clock)
+    return clock
+
+
 @pytest.mark.parametrize(
     ("step_seconds", "commit_seconds", "busy_seconds", "expected_seconds"),
     [
@@ -25,20 +33,29 @@ from tests.support.memory_mesh import MemoryNetwork
     ],
 )
 def test_a_commit_waits_while_the_node_is_busy_up_to_a_deadline(
-    monkeypatch, step_seconds, commit_seconds, busy_seconds, expected_seconds
+    clock, step_seconds, commit_seconds, busy_seconds, expected_seconds
 ):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    clock.sleep = lambda seconds: setattr(clock, "now", clock.now + seconds)
-    monkeypatch.setattr(commit_pacer, "time", clock)
     pacer = CommitPacer(lambda: clock.now % step_seconds < busy_seconds, max_seconds=5)
     delays = []
     for step in range(3):
         clock.now = step * step_seconds
-        with pacer.pace_commit():
+        with pacer.pace_commit(snapshot_fraction=0.25):
             pacer.wait_for_turn()
             delays.append(clock.now - step * step_seconds)
             clock.sleep(commit_seconds)
     assert delays == pytest.approx([0, expected_seconds, expected_seconds], abs=0.01)
+
+
+def test_a_full_snapshot_has_no_delay_and_does_not_shorten_the_next_one(clock):
+    pacer = CommitPacer(lambda: True, max_seconds=5)
+    delays = []
+    for step, (snapshot_fraction, commit_seconds) in enumerate([(1, 8), (0, 2), (1, 8), (0, 2)]):
+        clock.now = 10 * step
+        with pacer.pace_commit(snapshot_fraction):
+            pacer.wait_for_turn()
+            delays.append(clock.now - 10 * step)
+            clock.sleep(commit_seconds)
+    assert delays == pytest.approx([0, 2, 0, 2], abs=0.01)
 
 
 def test_an_owner_follows_its_holder_with_one_query_at_a_time(monkeypatch):

@@ -16,6 +16,9 @@ _MIN_DELAY_SECONDS = 0.2
 
 _POLL_SECONDS = 0.005
 
+_SNAPSHOT_COST_RATIO = 4
+"""A chunk's snapshot takes about this many times as long as its gradient."""
+
 
 class CommitPacer:
     """Lets a commit proceed when `is_busy` is false, and always after a deadline.
@@ -31,20 +34,24 @@ class CommitPacer:
         self._start_time: float | None = None
         self._deadline = 0.0
         self._paused_seconds = 0.0
-        self._work_seconds = 0.0
+        self._gradient_seconds = 0.0  # The last commit's time, had it stored only gradients.
 
     @contextmanager
-    def pace_commit(self) -> Iterator[None]:
-        """Time the body, which stores the step whose update has just ended."""
+    def pace_commit(self, snapshot_fraction: float) -> Iterator[None]:
+        """Time the body, which stores the step whose update has just ended.
+
+        It sends snapshots for `snapshot_fraction` of the chunks, and gradients for the others.
+        """
+        cost = 1 + (_SNAPSHOT_COST_RATIO - 1) * snapshot_fraction
         now = time.monotonic()
         step_seconds = 0.0 if self._start_time is None else now - self._start_time
-        spare_seconds = _MAX_COMMIT_FRACTION * step_seconds - self._work_seconds
+        spare_seconds = _MAX_COMMIT_FRACTION * step_seconds - cost * self._gradient_seconds
         delay_seconds = min(_MAX_DELAY_FRACTION * step_seconds, spare_seconds, self._max_seconds)
         self._start_time = now
         self._deadline = now + delay_seconds * (delay_seconds >= _MIN_DELAY_SECONDS)
         self._paused_seconds = 0.0
         yield
-        self._work_seconds = time.monotonic() - now - self._paused_seconds
+        self._gradient_seconds = (time.monotonic() - now - self._paused_seconds) / cost
 
     def wait_for_turn(self) -> None:
         """Block until the next piece of the commit may be processed. One stream polls for all."""

@@ -300,13 +300,17 @@ class _Worker:
         final_metrics: Future[StepMetrics] = Future()
 
         def start_storing(metrics: StepMetrics) -> None:
+            gradients = self._get_logged_gradients(engine.state, metrics)
             write_state = functools.partial(
                 writer.write_state,
                 StateKey(self._step, self._start.generation),
-                self._get_logged_gradients(engine.state, metrics),
+                gradients,
                 self._snapshots.groups,
             )
-            self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
+            snapshot_fraction = 1 - len(gradients) / max(1, len(engine.state.chunks))
+            self._storer.submit(
+                self._store_step, writer, write_state, final_metrics, engine.work, snapshot_fraction
+            )
 
         hooks = StepHooks(
             before_update=wait_for_commit,
@@ -356,11 +360,12 @@ class _Worker:
         write_state: Callable[[], tuple[str, tuple[str, ...]]],
         metrics: Future[StepMetrics],
         work: messages.StepWork,
+        snapshot_fraction: float = 1.0,
     ) -> None:
         try:
             assert self._mesh is not None
             received = self._mesh.receive_meter.pop_rate()
-            with self._pacer.pace_commit():
+            with self._pacer.pace_commit(snapshot_fraction):
                 partial_digest, holders = write_state()
             self._link.send_report(
                 messages.StepStored,
