@@ -73,7 +73,7 @@ UPDATE_BYTES_PER_ELEMENT = 44
 QUANTIZE_SECONDS_PER_ELEMENT = 0.45e-9
 """Time of an int8 product to quantize a weight that is not prepared."""
 
-EXPERT_SECONDS_PER_WEIGHT = 0.32e-9
+EXPERT_SECONDS_PER_WEIGHT = 0.25e-9
 """Time of a float32 or bfloat16 pass of experts to pack a weight, or to round and add a sum."""
 
 PREPARE_BYTES_PER_BYTE = 9
@@ -98,7 +98,7 @@ TASK_ROWS = 26
 INT8_TASK_ROWS = 75
 """A task takes as long as this many further rows, because it reads or quantizes all its weights."""
 
-EXPERT_TASK_ROWS = 26
+EXPERT_TASK_ROWS = 19
 INT8_EXPERT_TASK_ROWS = 2
 """The further rows for each unit of `Graph.sparsity` above 1 (journal/token-slices.md)."""
 
