@@ -75,8 +75,8 @@ def test_a_repeated_exchange_leaves_the_gradient_size_ratio(simulated):
     assert forecast.correct_cluster(CLUSTER) == CLUSTER
 
 
-def test_accurate_short_and_last_steps_need_no_simulation(simulated):
+def test_short_and_last_steps_need_no_simulation(simulated):
     predicted_seconds = simulated.plan.predicted.step_seconds
-    for seconds, step in [(1.04 * predicted_seconds, 2), (1.0, 2), (2.0, JOB.last_step)]:
+    for seconds, step in [(1.0, 2), (2.0, JOB.last_step)]:
         forecast, outline = observe_step(simulated, seconds, step=step)
         assert forecast.get_step_seconds(outline) == predicted_seconds

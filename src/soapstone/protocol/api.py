@@ -90,7 +90,7 @@ class StepProfile(msgspec.Struct, frozen=True, kw_only=True):
 
     step: int
     step_seconds: float  # From the previous step's barrier to its own.
-    predicted_seconds: float  # Simulated again at the measured speeds, if it was wrong.
+    predicted_seconds: float  # Simulated again at the speeds of earlier steps.
     peak_fraction: float  # The model's FLOP/s over the product rate that the nodes joined with.
     slowdown: str | None  # Why the step took clearly longer than planned, if it did.
     task_seconds: float  # Compute in forward and backward tasks.

@@ -18,7 +18,6 @@ from soapstone.spec.cluster import Cluster
 MIN_STEP_SECONDS = 2.0
 """A simulation would take a noticeable part of shorter steps' CPU time."""
 
-MAX_RELATIVE_ERROR = 0.05
 MIN_SEARCH_CORRECTION = 1.2
 """A plan that was chosen with a prediction wrong by this factor may not be the best one."""
 
@@ -33,7 +32,7 @@ class TracedStep(msgspec.Struct, frozen=True):
 
 
 class StepForecast:
-    """Has the planner simulate the running plan again when a step departs from its prediction."""
+    """Has the planner simulate the running plan again after each step that has spans."""
 
     def __init__(self, context: JobContext) -> None:
         self._context = context
@@ -51,14 +50,13 @@ class StepForecast:
         return msgspec.structs.replace(cluster, gradient_size_ratio=self._gradient_size_ratio)
 
     def request_correction(self, traced: TracedStep) -> None:
-        """Ask for a simulation at the rates of `traced`, unless its prediction was accurate."""
+        """Ask for a simulation at the rates of `traced`, unless it was short or the last step."""
         outline = traced.plan.outline
         works = [report.work for report in traced.step.reports.values()]
         seconds = median(work.step_seconds for work in works)
-        is_accurate = abs(self.get_step_seconds(outline) - seconds) <= MAX_RELATIVE_ERROR * seconds
         writer = self._context.writer
         is_last = traced.step.metrics.step >= writer.desired.last_step
-        if seconds < MIN_STEP_SECONDS or is_accurate or is_last:
+        if seconds < MIN_STEP_SECONDS or is_last:
             return
         self._request = PlanRequest(
             job_id=self._context.job_id,
