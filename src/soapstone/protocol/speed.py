@@ -10,6 +10,11 @@ MIN_JUMP = log(1.4)
 """The smallest change of a node's log speed that makes it a straggler."""
 
 
+def get_traffic_slowdown(cpu: float) -> float:
+    """Return the factor on the cost of traffic at speed `cpu`. Only a straggler's exceeds 1."""
+    return 1 / min(1.0, cpu * exp(MIN_JUMP))
+
+
 class Calibration(msgspec.Struct, frozen=True):
     """Factors on each node's compute rate and its CPU time per byte, and its `speed_deviation`."""
 
@@ -41,12 +46,11 @@ class Speed(msgspec.Struct, frozen=True):
     def scale_node(self, node: Node) -> Node:
         """Return the profile `node` at this speed."""
         node = self.calibration.scale_node(node)
-        # The calibration has the cost of a node's traffic, unless the node is a straggler.
-        straggler_speed = min(1.0, self.cpu * exp(MIN_JUMP))
+        traffic_slowdown = get_traffic_slowdown(self.cpu)
         return msgspec.structs.replace(
             node,
             gflops_per_core=node.gflops_per_core * self.cpu,
-            network_cpu_seconds_per_gb=node.network_cpu_seconds_per_gb / straggler_speed,
+            network_cpu_seconds_per_gb=node.network_cpu_seconds_per_gb * traffic_slowdown,
             network_gbit_s=node.network_gbit_s * self.link,
             disk_write_mb_s=node.disk_write_mb_s * self.disk,
         )

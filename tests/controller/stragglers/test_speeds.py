@@ -142,6 +142,17 @@ def test_one_step_replaces_a_cost_per_byte_that_was_measured_under_load():
     assert get_gb(9.0) * node.network_cpu_seconds_per_gb == pytest.approx(3.0)
 
 
+def test_the_slow_traffic_of_slow_cores_is_charged_once():
+    idle_seconds = 10.0 * IDLE_HOST_CORES
+    work = StepWork(6.0, 200.0, preempted_seconds=2.0, network_gb=get_gb(3.0))
+    slow = replace(work, busy_seconds=9.0, gflop_per_core=70.0, preempted_seconds=5.0)
+    works = dict.fromkeys(NODES, replace(work, host_seconds=3.0 + idle_seconds))
+    works["node1"] = replace(slow, host_seconds=6.0 + idle_seconds)
+    node = sample_work(SpeedTracker(), works)["node1"]
+    assert node.gflops_per_core == pytest.approx(70.0 / 4.0)
+    assert get_gb(3.0) * node.network_cpu_seconds_per_gb == pytest.approx(6.0, rel=0.01)
+
+
 def test_the_deviation_is_that_of_each_sample_from_the_estimate_before_it():
     tracker = SpeedTracker()
     sample_work(tracker, {})

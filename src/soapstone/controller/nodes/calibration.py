@@ -1,13 +1,13 @@
 """The corrections to nodes' profiles that change predictions, and make no node a straggler."""
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from math import exp, log, sqrt
-from statistics import fmean
+from statistics import fmean, median_high
 from typing import NamedTuple
 
 from soapstone.protocol.messages import StepWork
-from soapstone.protocol.speed import Calibration
+from soapstone.protocol.speed import Calibration, get_traffic_slowdown
 from soapstone.spec.cluster import Node
 
 WEIGHT = 0.3
@@ -64,7 +64,10 @@ def discount_slowdown(log_speed: float, deviation: float) -> float:
 
 
 class NodeWork(NamedTuple):
-    """The sums of the `StepWork` of `node` over steps that took `seconds`."""
+    """The sums of the `StepWork` of `node` over steps that took `seconds`.
+
+    `traffic_slowdown` is the part of its traffic's cost that its slow cores explain.
+    """
 
     node: Node
     seconds: float
@@ -76,11 +79,13 @@ class NodeWork(NamedTuple):
     host_seconds: float
     bfloat16_gflop_per_core: float
     int8_gflop_per_core: float
+    traffic_slowdown: float = 1.0
 
     @classmethod
     def sum_steps(cls, node: Node, seconds: float, steps: Sequence[StepWork]) -> "NodeWork":
         """Return the sums of `steps`."""
-        return cls(node, seconds, *(sum(getattr(s, key) for s in steps) for key in cls._fields[2:]))
+        keys = cls._fields[2:-1]
+        return cls(node, seconds, *(sum(getattr(step, key) for step in steps) for key in keys))
 
     @property
     def cpu_seconds(self) -> float:
@@ -89,8 +94,8 @@ class NodeWork(NamedTuple):
 
     @property
     def network_seconds(self) -> float:
-        """The time that the profile gives the node's traffic."""
-        return self.network_gb * self.node.network_cpu_seconds_per_gb
+        """The time that the profile and `traffic_slowdown` give the node's traffic."""
+        return self.network_gb * self.node.network_cpu_seconds_per_gb * self.traffic_slowdown
 
     @property
     def communication_seconds(self) -> float:
@@ -105,8 +110,20 @@ class NodeWork(NamedTuple):
     @property
     def is_rate_hidden(self) -> bool:
         """Whether traffic makes `compute_rate` only a lower bound."""
-        is_mostly_traffic = self.cpu_seconds < MIN_COMPUTE_RATIO * self.communication_seconds
-        return is_mostly_traffic and self.cpu_share >= MAX_STRAGGLER_SHARE
+        return self.is_mostly_traffic and self.cpu_share >= MAX_STRAGGLER_SHARE
+
+    @property
+    def is_mostly_traffic(self) -> bool:
+        """Whether the executor's time is too short to show the speed of the node's cores."""
+        seconds = self.communication_seconds / self.traffic_slowdown
+        return self.cpu_seconds < MIN_COMPUTE_RATIO * seconds
+
+    @property
+    def core_rate(self) -> float:
+        """The compute rate while the executor has a core, as a multiple of the profile's."""
+        saved = self.bfloat16_gflop_per_core * (1 - 1 / self.node.bfloat16_speedup)
+        saved += self.int8_gflop_per_core * (1 - 1 / self.node.int8_speedup)
+        return (self.gflop_per_core - saved) / self.cpu_seconds / self.node.gflops_per_core
 
     def compute_rate(self) -> float:
         """Return the compute rate as a multiple of the profile's.
@@ -114,10 +131,21 @@ class NodeWork(NamedTuple):
         The simulator charges communication to the cores, so only preemption that communication
         cannot explain lowers the rate.
         """
-        saved = self.bfloat16_gflop_per_core * (1 - 1 / self.node.bfloat16_speedup)
-        saved += self.int8_gflop_per_core * (1 - 1 / self.node.int8_speedup)
-        gflops = (self.gflop_per_core - saved) / self.cpu_seconds
-        return gflops * self.cpu_share / self.node.gflops_per_core
+        return self.core_rate * self.cpu_share
+
+
+def apply_traffic_slowdowns(works: Mapping[str, NodeWork]) -> dict[str, NodeWork]:
+    """Return `works` with the factor that `Speed` will put on the traffic of slow cores.
+
+    Otherwise that time would also lower their speeds, and raise their calibrated costs.
+    """
+    usual_rate = median_high(work.core_rate for work in works.values())
+    return {
+        name: work
+        if work.is_mostly_traffic
+        else work._replace(traffic_slowdown=get_traffic_slowdown(work.core_rate / usual_rate))
+        for name, work in works.items()
+    }
 
 
 class _LogMean(NamedTuple):

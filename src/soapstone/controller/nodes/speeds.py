@@ -11,7 +11,12 @@ from statistics import fmean, median_high, median_low
 
 import msgspec
 
-from soapstone.controller.nodes.calibration import Calibrator, NodeWork, discount_slowdown
+from soapstone.controller.nodes.calibration import (
+    Calibrator,
+    NodeWork,
+    apply_traffic_slowdowns,
+    discount_slowdown,
+)
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.speed import MIN_JUMP, Speed, Speeds
 from soapstone.spec.cluster import Cluster, Node
@@ -169,6 +174,7 @@ def _compute_cpu_speeds(
     """
     if not works:
         return {}
+    works = apply_traffic_slowdowns(works)
     calibrator.add_traffic(works.values())
     bounds = {name: work.compute_rate() for name, work in works.items()}
     rates = {n: bounds[n] for n, work in works.items() if not work.is_rate_hidden}
