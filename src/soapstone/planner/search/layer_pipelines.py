@@ -49,6 +49,9 @@ _MIN_DELEGATED_RATIO = 1.2
 Its exchange would otherwise end the step alone. Those nodes have ended their own by then.
 """
 
+_SPREAD_STAGE_MARGIN = 1.25
+"""The factor on that stage's work, since the first router uses more experts than later ones."""
+
 _FIRST_STAGE_MARGIN = 1.3
 """The factor on the few nodes of a small first stage, which begins and ends each step."""
 
@@ -149,8 +152,8 @@ class PipelineBuilder:
             return None
         scales = problem.compute_gradient_scales(cuts)[1:-1]
         is_delegated = scales[0] > _MIN_DELEGATED_RATIO * np.median(scales)
-        assignment = _NodeAssignment(problem, style, cuts, widths)
-        groups = assignment.list_groups(self._builder.node_order, [1] * int(is_delegated))
+        assignment = _NodeAssignment(problem, style, cuts, widths, [1] * int(is_delegated))
+        groups = assignment.list_groups(self._builder.node_order)
         count = get_micro_batch_count(problem.job, shape.tokens)
         stages = []
         for nodes, width in zip(groups, widths, strict=True):
@@ -171,10 +174,16 @@ class _NodeAssignment:
     """Gives the stages between `cuts` nodes in proportion to their work, for replicas of `widths`.
 
     It divides counts and not measured speeds, whose errors would leave some stage a node short.
+    The `spread` stages get the best nodes of all racks, so that all uplinks share their bytes.
     """
 
     def __init__(
-        self, problem: Problem, style: Style, cuts: Sequence[int], widths: Sequence[int]
+        self,
+        problem: Problem,
+        style: Style,
+        cuts: Sequence[int],
+        widths: Sequence[int],
+        spread: list[int],
     ) -> None:
         hardware = problem.hardware
         self._racks = hardware.rack_numbers
@@ -194,17 +203,19 @@ class _NodeAssignment:
         element_counts = costs[:, Column.EXCHANGED_ELEMENTS]
         self._is_small = element_counts < _SMALL_STAGE_FRACTION * np.median(element_counts)
         self._works[0] *= _FIRST_STAGE_MARGIN if self._is_small[0] else 1.0
+        self._works[spread] *= _SPREAD_STAGE_MARGIN
+        self._spread = spread
         self._is_small[-1] = True
         self._sizes = self._count_nodes(widths[-1])
         self._groups: list[list[int]] = [[] for _ in widths]
 
-    def list_groups(self, nodes: Sequence[int], spread: list[int]) -> list[list[int]]:
+    def list_groups(self, nodes: Sequence[int]) -> list[list[int]]:
         """Return each stage's nodes. `nodes` has those of each rack together.
 
-        The `spread` stages get the best nodes of all racks, so that all uplinks share their bytes.
-        Each rack then takes as many other large stages as it can hold whole, so that their
+        Each rack takes as many other large stages as it can hold whole, so that their
         exchanges do not cross an uplink. The nodes that the racks have left take all other stages.
         """
+        spread = self._spread
         stages = [stage for stage in range(len(self._groups)) if stage not in spread]
         racks = [self._sort_by_cost(rack) for _, rack in groupby(nodes, self._racks.__getitem__)]
         ranks = {node: (i + 0.5) / len(rack) for rack in racks for i, node in enumerate(rack)}
