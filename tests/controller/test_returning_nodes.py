@@ -1,5 +1,7 @@
 """Nodes that return get their roles and chunks back, and no search moves the state meanwhile."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -56,7 +58,7 @@ def test_returned_nodes_have_their_first_stages_and_chunks(first, node_sets):
     for indices in node_sets:
         outline = repair_outline(outline, indices)
         assert outline.base_plan == first.plan
-    outline = repair_outline(outline, range(12))
+    outline = repair_outline(outline, range(12), is_background=True)
     assert list_replicas(outline) == list_replicas(first)
     assert outline.owned_chunks == first.owned_chunks
     assert not outline.base_plan
@@ -73,8 +75,19 @@ def test_a_single_stage_stays_while_losses_are_frequent(first):
     rate = 1 / first.step_seconds
     single_stage = repair_outline(first, range(11), rate)
     assert len(list_replicas(single_stage)) == 1
-    assert len(list_replicas(repair_outline(single_stage, range(12), rate / 4))) == 1
-    assert list_replicas(repair_outline(single_stage, range(12))) == list_replicas(first)
+    grow_job = partial(repair_outline, single_stage, range(12), is_background=True)
+    assert len(list_replicas(grow_job(rate / 4))) == 1
+    assert list_replicas(grow_job(0.0)) == list_replicas(first)
+
+
+def test_a_node_that_has_changed_its_stage_keeps_it_in_the_middle_of_a_step(first):
+    outline = first
+    for first_index in (3, 2, 1):
+        outline = repair_outline(outline, range(first_index, 12))
+    larger = repair_outline(outline, range(12))
+    assert list_replicas(larger) != list_replicas(first)
+    for old, new in zip(list_replicas(outline), list_replicas(larger), strict=True):
+        assert set(old) <= set(new)
 
 
 def test_both_sides_of_a_growth_are_predicted_at_the_measured_speeds(first):

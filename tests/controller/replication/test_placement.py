@@ -89,6 +89,17 @@ def test_few_partners_change_after_a_loss(lost_indices, nodes_per_rack):
         assert nodes_per_rack is None or nodes[owner].rack != nodes[partner].rack
 
 
+@pytest.mark.parametrize("nodes_per_rack", [None, 40])
+@pytest.mark.parametrize("new_indices", [[7], range(100, 104), range(3, 200, 20)])
+def test_few_partners_change_when_owners_return(new_indices, nodes_per_rack):
+    members = build_members(480, 4, nodes_per_rack)
+    others = [member for index, member in enumerate(members) if index not in new_indices]
+    previous = choose_partners([member.node for member in others], others)
+    partners = choose_partners([member.node for member in members], members, previous)
+    assert sum(partners[name] != previous[name] for name in previous) <= 5 * len(new_indices)
+    assert Counter(partners.values()) == Counter(member.node.name for member in members)
+
+
 def test_owners_of_one_rack_use_another_rack_and_a_draining_node_comes_last():
     members = [build_member("a", rack="1"), build_member("b", rack="1")]
     owners = [member.node for member in members]

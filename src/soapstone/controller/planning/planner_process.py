@@ -162,7 +162,8 @@ def find_repair(
     assert request.previous is not None
     base_plan = request.base_plan or request.previous
     previous, base = (decompress_broadcast(data, Plan) for data in (request.previous, base_plan))
-    origin = select_origin(previous, base, cluster)
+    has_kept_work = request.keeps_stages and not request.is_background
+    origin = select_origin(previous, base, cluster, has_kept_work)
     plan = choose_plan(specification, cluster, origin, request.keeps_stages)
     is_comparable = request.is_background and has_same_stages(previous, plan)
     return msgspec.structs.replace(

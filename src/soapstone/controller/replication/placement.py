@@ -105,8 +105,8 @@ def choose_partners(
     Owners hold each other's chunks in pairs, which keeps the number of node sets whose loss
     destroys a chunk at its minimum. An odd owner joins a pair in a cycle of three.
 
-    Unless there are new owners, `previous` pairs stay, so that their stores can extend their
-    chains. Only as many are dissolved as it takes for every owner to hold one other's chunks.
+    The `previous` pairs stay, so that their stores can extend their chains. Only as many are
+    dissolved as it takes for every owner to hold one other's chunks.
 
     One owner's chunks take `share_bytes`. A disk that is too small for them is chosen last, and
     before it one without free space for the shares that it did not hold under `previous`.
@@ -132,7 +132,7 @@ def choose_partners(
     nodes = {node.name: node for node in owners}
     pairs = [
         (first, second)
-        for first, second in (previous.items() if nodes.keys() <= previous.keys() else ())
+        for first, second in previous.items()
         if first < second and previous.get(second) == first and first in nodes and second in nodes
         if are_separate(nodes[first], nodes[second])
     ]
