@@ -37,3 +37,5 @@ On 29 machines without a cap, the median node's first forward task then ended af
 window of two messages. That is no controlled comparison, but the small window had shown no gain there either. It now
 applies only if the cluster has an uplink limit. A window that follows the round trip of its acknowledgements would need no
 such rule, and was not built.
+
+Packed weights later made the messages too small for that window, which is [now 2 MiB of real bytes](exchange-messages.md).

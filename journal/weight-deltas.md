@@ -15,7 +15,7 @@ An earlier simulation had dismissed lossless coding, but only for float32, where
 |---|---|---|
 | One width for each block of 64, as for gradients | 9 to 10 (estimated) | The block's smallest weight is 50 times smaller than its deviation, and its difference in units 50 times larger |
 | Rice codes whose parameter follows the old exponent | About 3.5 (estimated) | Scalar and serial: 1.5 to 2 ns an element, which loses on a fast network |
-| **A width for each block, and whole values for the weights that exceed it** | 5.6 | Chosen: bit planes, and a scalar loop over about 8% of the weights |
+| **A width for each block, and whole values for the weights that exceed it** | 5.6 | Chosen at first: bit planes, and a scalar loop over about 8% of the weights |
 
 float32 weights add their lower 16 bits unchanged, so one format serves all precisions.
 
@@ -25,11 +25,11 @@ The owner has overwritten the old weights by the time that a request arrives.
 |---|---|
 | Invert the update from the new moments | No memory, but a root and a division for each receiver, and a proof of the error bound. A wrong bound would fail the same step forever. |
 | Keep the old weights | 2 bytes an owned element, and a copy |
-| **The update's kernel writes one byte**, while both values are in its registers | Chosen. Any rectangle can be packed from those bytes, so shards need not be known. |
+| **The update's kernel writes one byte**, while both values are in its registers | Chosen at first. Any rectangle can be packed from those bytes, so shards need not be known. |
 
 Packed weights cannot be received in place. A buffer for each sender would grow with the replica count, so a node has 3 to 32 buffers, and asks
 only when one is free. In the order of first use, all replicas would then ask the same few owners at once. Requests therefore take turns among
-the owners, from the node's successor on. A relay has applied the difference, so it passes whole weights on.
+the owners, from the node's successor on.
 
 No check was added. A copy is compared with its owner's checksum after its last use, whatever path produced it.
 
@@ -57,3 +57,24 @@ The 34M model of `benchmarks/quality/dense.toml` in int8, on real text, with bat
 Early steps and high rates cost most, because Adam then moves each weight by nearly the whole rate. [step-ends](step-ends.md) has the times.
 
 Not built: differences for gathered weights, which have no previous copy, and narrower lower bits for float32 at small rates (2 of 19 bits).
+
+## Later: Rice codes, packed once
+
+On one-core machines a bit of a weight is worth 2 ns, and an OLMoE on 440 of them sent 38 GB of weights a step. Steps 2 and 5 of a model of its width, at rates of 2.9e-4 and 1.5e-4, on a fully loaded Zen 4:
+
+| | Bits a weight | Packing; unpacking, ns |
+|---|---|---|
+| A width for each block | 6.3 and 4.8 | 2.0; 1.4 |
+| **Rice codes whose parameter follows the old exponent** | 4.1 and 2.7 | 2.5; 1.7 |
+| Entropy, given that exponent | 3.3 and 2.3 | A table for each exponent and chunk, with gathers. Not built. |
+
+I had been wrong that Rice codes are serial. Quotients and remainders are separate streams. The widths of the remainders are known from the old weights, so each lane joins four fields in one word,
+and only 16 words of a block of 64 are appended one by one. A table decodes the unary quotients a byte at a time. No instruction beyond AVX2 is needed.
+The smallest 2% of the weights can change their sign, so their code is the new value itself.
+
+The coder needs the old exponent, which one byte of difference does not always give. So the update now keeps the old upper 16 bits, which takes one more byte for each owned weight.
+
+An owner used to pack a chunk for each replica, and a relay passed whole weights on: in a stage that spans two racks, that was nearly half of the weights at 16 bits. Both now keep packed pieces in a ring buffer of 8 MiB.
+A miss only costs time. A request to a relay now holds a buffer while the relay's own request may need one, which could form a cycle. So a request leaves one buffer free for each relay on its way.
+
+On 96 machines, steps 2 to 4 sent 4.3, 3.5 and 2.9 GB of weights instead of 6.3, 5.7 and 5.2. [The time of the fetch](exchange-messages.md) depended on its messages.
