@@ -6,11 +6,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from soapstone.graph.operator import ParameterShard
 from soapstone.models.build import build_graph
+from soapstone.program.exchange_routes import Hop
 from soapstone.runtime.delta_cache import DeltaCache
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
+from soapstone.runtime.weight_fetcher import WeightFetcher
 from soapstone.runtime.weight_server import WeightServer, Window
 from tests.support.jobs import build_tiny_job
 
@@ -62,3 +65,32 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
         assert mesh.receivers == expected_order[: acknowledged_count + expected_count]
         peers.handle_message(peer, msgspec.msgpack.encode(WeightAck(7)))
     monitor.wait_until(lambda: True)
+
+
+def test_a_node_asks_for_differences_only_while_it_has_no_backlog_of_answers(tmp_path):
+    """The node owns chunk 0, and has a window of one message. Node 0 owns all other chunks."""
+    graph = build_graph(build_tiny_job(tmp_path))
+    monitor = Monitor()
+    mesh = RecordingMesh()
+    peers = Peers(OWNER, monitor)
+    ownership = Ownership(graph, [OWNER] + [0] * (len(graph.chunks) - 1))
+    region = graph.chunks[0].region
+    weights = np.zeros((region.row_count, region.column_count), np.float32)
+    state = SimpleNamespace(weights={0: weights}, multipliers={})
+    buffers = [np.empty(1 << 20, np.uint8)]
+    packer = SimpleNamespace(submit=lambda work: work())
+    server = WeightServer(peers, monitor, ownership, state, {}, None, buffers, Window(1, 1), packer)
+    routes = SimpleNamespace(get_weight_hop=lambda *_: Hop(0))
+    fetcher = WeightFetcher(peers, monitor, ownership, routes, state, server, None, buffers, None)
+    peers.connect(lambda _: mesh)
+    for peer in (1, 2):
+        peers.handle_message(peer, msgspec.msgpack.encode(WeightRequest(7, 1, [0], region)))
+    shard = ParameterShard(graph.parameters[-1], graph.parameters[-1].region)
+    fetcher.keep_shard(0, shard)
+    matrix = np.zeros((shard.region.row_count, shard.region.column_count), np.float32)
+    fetcher.start_fetch(1, shard, matrix, True, 0)
+    assert mesh.receivers == []
+    server.publish_chunks(1, 0)
+    assert mesh.receivers == [1]
+    peers.handle_message(1, msgspec.msgpack.encode(WeightAck(7)))
+    assert mesh.receivers == [1, 2, 0]

@@ -142,6 +142,7 @@ class WeightFetcher:
         # Heaps of requests, by their relay count.
         self._unsent: dict[int, list[tuple[int, bool, int, WeightRequest]]] = defaultdict(list)
         self._turns: Counter[int] = Counter()  # The requests for each node in `_unsent` so far.
+        server.on_no_backlog = self._send_queued_requests
         peers.register(WeightData, self._handle_data, self._get_buffers)
 
     def keep_shard(self, step: int, shard: ParameterShard) -> None:
@@ -256,6 +257,9 @@ class WeightFetcher:
             self._send_queued_requests()
 
     def _send_queued_requests(self) -> None:
+        """Wait while `server` has a backlog: all replicas need a slow node's chunks first."""
+        if self._server.has_backlog:
+            return
         while heaps := [h for n, h in self._unsent.items() if h and n < len(self._free_buffers)]:
             *_, node, request = heapq.heappop(min(heaps, key=itemgetter(0)))
             self._targets[request.request].buffer = self._free_buffers.pop()

@@ -95,6 +95,7 @@ class WeightServer:
     ) -> None:
         self.previous = previous
         self.cache = cache
+        self.on_no_backlog: Callable[[], None] = lambda: None  # Runs under the monitor's lock.
         self.buffer_bytes = min(map(len, staging), default=0)
         self.update_step: int | None = None
         self._peers = peers
@@ -119,6 +120,11 @@ class WeightServer:
     def is_sending(self) -> bool:
         """Whether a request that the node can answer is unfinished."""
         return bool(self._ready or self._unacknowledged_bytes)
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether a request waits for this node's update, its window or its staging buffers."""
+        return bool(self._unpublished or self._ready)
 
     def publish_chunks(self, step: int, last_chunk: int) -> None:
         """Declare that the owned chunks up to number `last_chunk` hold the update of `step`."""
@@ -182,6 +188,8 @@ class WeightServer:
             heapq.heappush(self._ready, pending)
         while self._ready and not self._is_window_full() and self._start_answer(self._ready[0]):
             heapq.heappop(self._ready)
+        if not self.has_backlog:
+            self.on_no_backlog()
 
     def _start_answer(self, pending: _Pending) -> bool:
         """Submit `pending` and return True, unless it needs a staging buffer and none is free."""
