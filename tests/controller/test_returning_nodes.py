@@ -1,15 +1,18 @@
 """Nodes that return get their roles and chunks back, and no search moves the state meanwhile."""
 
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanRequest
 from soapstone.controller.planning.planner_process import answer_request, outline_plan
+from soapstone.planner import planning
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value, decompress_broadcast
 from soapstone.protocol.speed import Speed
+from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Plan
 from tests.support.planning import (
     build_two_groups,
@@ -104,6 +107,14 @@ def test_frequent_losses_lead_to_one_stage_on_nodes_that_are_slower_than_planned
     speeds = dict.fromkeys(first.nodes, Speed(0.5))
     outline = repair_outline(first, range(11), 0.5 / first.step_seconds, speeds=speeds)
     assert len(list_replicas(outline)) == 1
+
+
+def test_the_search_is_quick_if_no_repair_fits(first, monkeypatch):
+    search_strategy = Mock(wraps=planning.search_strategy)
+    monkeypatch.setattr(planning, "search_strategy", search_strategy)
+    monkeypatch.setattr(planning, "repair_plan", Mock(side_effect=InputError("no repair fits")))
+    assert repair_outline(first, range(2), keeps_stages=False).base_plan == first.plan
+    assert search_strategy.call_args.args[-1] is True
 
 
 def test_a_searched_plan_waits_for_lost_nodes_until_it_would_have_repaid_two_restarts(monkeypatch):

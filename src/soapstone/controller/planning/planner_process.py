@@ -164,7 +164,8 @@ def find_repair(
     previous, base = (decompress_broadcast(data, Plan) for data in (request.previous, base_plan))
     has_kept_work = request.keeps_stages and not request.is_background
     origin = select_origin(previous, base, cluster, has_kept_work)
-    plan = choose_plan(specification, cluster, origin, request.keeps_stages)
+    is_quick = specification.planning.is_searching  # A whole search follows every repair.
+    plan = choose_plan(specification, cluster, origin, request.keeps_stages, is_quick)
     is_comparable = request.is_background and has_same_stages(previous, plan)
     return msgspec.structs.replace(
         outline_plan(specification.job, plan),
