@@ -10,13 +10,16 @@ from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
 from soapstone.planner.planning import build_plan, plan_job
+from soapstone.planner.problem import Problem
+from soapstone.planner.search.candidates import Explorer
+from soapstone.planner.search.layer_pipelines import PipelineBuilder, PipelineShape
 from soapstone.runtime.executor import Executor
 from soapstone.runtime.monitor import SuspendedError
 from soapstone.spec.errors import CorruptionError
 from tests.support.bit_flips import flip_random_bit
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.generations import TIMEOUT_SECONDS, Generations, build_pipeline
-from tests.support.jobs import SPARSE_FAMILIES
+from tests.support.jobs import SPARSE_FAMILIES, build_tiny_job
 from tests.support.random_cases import draw_case
 
 CASE_COUNT = 24
@@ -93,6 +96,27 @@ def test_losses_in_steps_that_saturate_change_no_bit(tmp_path, monkeypatch, seed
     with use_one_cpu():
         generations = run_with_losses(job, plan, seed)
     assert generations.history == run_reference(job)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_losses_in_a_sliced_pipeline_with_a_wide_head_change_no_bit(
+    tmp_path, monkeypatch, caplog, seed
+):
+    monkeypatch.setattr("soapstone.program.slicing.MIN_SLICE_ROWS", 11)
+    monkeypatch.setattr("soapstone.program.slicing._MIN_EXPERT_ROW_FRACTION", 1e-3)
+    precision = ("fp32", "bf16", "int8")[seed % 3]
+    job = build_tiny_job(tmp_path, "olmoe", precision=precision, last_step=2)
+    cluster = build_cluster(8)
+    problem = Problem(job, cluster)
+    shape = PipelineShape(job.max_sample_tokens, 1, 2, "direct")
+    layout = PipelineBuilder(Explorer(problem, "search")).build_layout(shape)
+    strategy = replace(layout.build_strategy(problem.hardware), retains_gradients=True)
+    plan = build_plan(job, cluster, strategy)
+    assert plan.schedule.backward_sliced_count and plan.strategy.stages[-1].width == 2
+    with use_one_cpu():
+        generations = run_with_losses(job, plan, seed)
+    assert generations.history == run_reference(job)
+    assert "unproven" not in caplog.text
 
 
 def resize_to_nodes(job, plan, indices, losses_per_second=0.0):
