@@ -85,6 +85,8 @@ def measure_run(options, interval, states, gradients, directory, stack):
         for number, state in states.items():
             apply_adamw(*state, gradients[number].values, COEFFICIENTS)
         logged = {number: gradients[number] for number in schedule.list_logged_chunks(step)}
+        for number in schedule.list_derived_chunks(step):
+            logged[number] = gradients[number]._replace(ends_chain=True)
         start = time.perf_counter()
         owner_start = time.process_time()
         digest, _ = writer.write_state(StateKey(step, 1), logged, schedule.groups)
@@ -95,7 +97,8 @@ def measure_run(options, interval, states, gradients, directory, stack):
         store_start = store_seconds
         store_seconds = retain_step(pipes, step) + measure_replay_seconds()
         written_gb = sum(size for name, size in sizes.items() if name.startswith(f"{step}-")) / 1e9
-        samples.append((seconds, owner_seconds, store_seconds - store_start, written_gb))
+        cpu_seconds = owner_seconds, store_seconds - store_start
+        samples.append((seconds, *cpu_seconds, written_gb, writer.sent_bytes / 1e9))
     shards = (ChunkShard(((0, len(states)),), ("first",)),)
     location = StateLocation(job_id=JOB_ID, key=StateKey(step, 1), shards=shards, stores=holders)
     start = time.perf_counter()
@@ -105,7 +108,7 @@ def measure_run(options, interval, states, gradients, directory, stack):
     assert reader.compute_digest() == digest
     names = ("write_seconds", "owner_cpu_seconds", "stores_cpu_seconds", "written_gb_per_copy")
     medians = map(statistics.median, zip(*samples[interval:], strict=True))
-    figures = dict(zip(names, medians, strict=True))
+    figures = dict(zip((*names, "sent_gb"), medians, strict=True))
     return figures | {"peak_gb_per_copy": peak_bytes / 1e9, "read_seconds": read_seconds}
 
 
@@ -115,8 +118,11 @@ def main() -> None:
     shape = (options.parameters // CHUNK_ELEMENTS, 4, CHUNK_ELEMENTS)
     memory = pool.allocate_huge_pages(4 * int(np.prod(shape))).view(np.float32).reshape(shape)
     np.random.default_rng(0).random(dtype=np.float32, out=memory)
-    for arrays in memory if options.packed else ():
-        np.rint(1000 * arrays[3] - 500, out=arrays[3])
+    for index, arrays in enumerate(memory):
+        if options.packed:
+            np.rint(1000 * arrays[3] - 500, out=arrays[3])
+        else:
+            arrays[3] = np.random.default_rng(index).standard_normal(CHUNK_ELEMENTS)
     states = {number: ChunkState(*arrays[:3]) for number, arrays in enumerate(memory)}
     gradients = {n: AppliedGradient(arrays[3], COEFFICIENTS) for n, arrays in enumerate(memory)}
     for interval in options.intervals * options.repeats:

@@ -8,6 +8,7 @@ readers never need.
 """
 
 import struct
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
@@ -73,51 +74,63 @@ def _pack_floats(values: Gradient) -> memoryview:
     return record[: _HEADER.size + byte_count]
 
 
+class _ReadBuffers(threading.local):
+    """Each thread's memory for one record. Faults on new pages took a third of a replay's time."""
+
+    def __init__(self) -> None:
+        self.values = np.empty(_RECORD_ELEMENTS, np.float32)
+        self.packed = np.empty(count_blocks(_RECORD_ELEMENTS) + _MAX_INTEGER_BYTES, np.uint8)
+
+
+_read_buffers = _ReadBuffers()
+
+
 def read_gradient(
     element_count: int, byte_count: int, fill: Callable[[Any], None]
 ) -> Iterator[Gradient]:
     """Yield consecutive parts of the gradient whose `byte_count` bytes `fill` puts into a buffer.
 
-    Each part is valid until the next. A malformed link is read whole, and yields fewer parts. The
-    state then has a wrong digest, as after any other change to a link.
+    Each part is valid until the thread reads another. A malformed link is read whole, and yields
+    fewer parts. The state then has a wrong digest, as after any other change to a link.
     """
-    buffer = np.empty(min(_RECORD_ELEMENTS, element_count), np.float32)
     remaining_bytes = byte_count
 
-    def read_bytes(size: int) -> NDArray[np.uint8]:
+    def read_suffix(buffer: NDArray[np.uint8], size: int) -> NDArray[np.uint8]:
+        """Return the last `size` bytes of `buffer`, filled with the link's next bytes."""
         nonlocal remaining_bytes
-        if size > min(remaining_bytes, _MAX_INTEGER_BYTES):
+        if size > min(remaining_bytes, len(buffer)):
             raise ValueError(f"a part of {size} bytes exceeds its limit")
         remaining_bytes -= size
-        data = np.empty(size, np.uint8)
-        fill(data)
+        fill(data := buffer[len(buffer) - size :])
         return data
 
     with suppress(ValueError):
         for start in range(0, element_count, _RECORD_ELEMENTS):
-            part = buffer[: element_count - start]
-            if byte_count == buffer.itemsize * element_count:
-                fill(part)
-                remaining_bytes -= part.nbytes
+            part = _read_buffers.values[: element_count - start]
+            if byte_count == part.itemsize * element_count:
+                read_suffix(part.view(np.uint8), part.nbytes)
             else:
-                _unpack_record(part, read_bytes)
+                _unpack_record(part, read_suffix)
             yield part
     while remaining_bytes:
-        read_bytes(min(remaining_bytes, _MAX_INTEGER_BYTES))
+        read_suffix(_read_buffers.packed, min(remaining_bytes, _MAX_INTEGER_BYTES))
 
 
-def _unpack_record(values: Gradient, read_bytes: Callable[[int], NDArray[np.uint8]]) -> None:
+def _unpack_record(
+    values: Gradient, read_suffix: Callable[[NDArray[np.uint8], int], NDArray[np.uint8]]
+) -> None:
     from soapstone.kernels.factoring import restore_values
     from soapstone.kernels.floats import unpack_floats
     from soapstone.kernels.integers import add_packed_integers
 
-    unit, byte_count = _HEADER.unpack(read_bytes(_HEADER.size).data)
+    unit, byte_count = _HEADER.unpack(read_suffix(_read_buffers.packed, _HEADER.size).data)
     if unit == _FLOAT_UNIT:
-        memory = values.view(np.uint8)
-        memory[len(memory) - byte_count :] = read_bytes(byte_count)
+        read_suffix(memory := values.view(np.uint8), byte_count)
         unpack_floats(memory.data, byte_count, values.itemsize)
         return
-    exponents = read_bytes(count_blocks(len(values)))
-    integers = np.zeros(len(values), np.int32)
-    add_packed_integers(integers.reshape(1, -1), read_bytes(byte_count))
-    restore_values(values, integers, exponents, unit)
+    block_count = count_blocks(len(values))
+    data = read_suffix(_read_buffers.packed, block_count + byte_count)
+    integers = values.view(np.int32)  # Each is restored in its own place.
+    integers.fill(0)
+    add_packed_integers(integers.reshape(1, -1), data[block_count:])
+    restore_values(values, integers, data[:block_count], unit)
