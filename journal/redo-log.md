@@ -3,7 +3,7 @@
 All figures are from four cores of a 32-core AMD EPYC virtual machine with ext4. Other programs used the
 machine too (load average from 30 to over 400), so CPU seconds are more reliable than wall times.
 
-The partner now replays each logged step, which [changed the costs and the planner's choice](bugs/wrong-redo-log-counts-as-copies.md).
+The partner now replays each logged step, which [changed the costs and the planner's choice](bugs/wrong-redo-log-counts-as-copies.md). With a long log, it also [derives its snapshots](second-copies.md).
 
 ## The problem
 
