@@ -18,9 +18,22 @@ The simulator shares bandwidth fairly, so it could not show the first two.
 - A credit names up to four chunks. The sender packs them while the next is certain to fit, and the rest get another credit. Buffers for four worst cases would have taken 72 MB.
 - A request for weights has as many chunks as fit a buffer. The window counts an answer's real size once it is packed, and is 2 MiB behind limited uplinks.
   Acknowledgements stay: without them, float32 weights would put 10 MB for each node into an [uplink's queue](saturated-uplinks.md).
-- Buffers follow the type of the sums and weights. In int8 they had been twice as large as needed, which was 0.3 GB on each machine of the 30B job.
+- A node with a backlog of answers sends no request of its own. After the changes above, one machine at half speed had kept its four peers waiting for 3.6 s, partly by fetching for itself.
+  The backlog ends without any other node's weights, so no cycle of waits can form.
+- Buffers follow the type of the sums and weights. In int8 they had been twice as large as needed, which was 0.31 GB on each machine of the 30B job. The old weights and the cache take 0.07 GB of that.
 
-MEASUREMENTS
+## Measurements
+
+Step 4 of one run each, on those 96 machines, with the reference's digests. **The rows differ in their plans and in other changes too**, so only the phases say something about these changes.
+The first three changes were not measured one by one.
+
+| Seconds until 50% and 90% of the machines had finished | Weights | Tasks | Gradient exchange | Step |
+|---|---|---|---|---|
+| The new formats alone (28d5e525) | 1.9; 2.6 | 16.6; 18.6 | 20.0; 23.3 | 27.2 |
+| Shared buffers, larger messages and the window (5092b1b3) | 1.4; 2.3 | 17.9; 19.8 | 19.7; 21.6 | 25.2 |
+| Answers before requests, with owners chosen by cost and end time (48477395) | 1.1; 1.4 | 16.1; 17.9 | 18.4; 19.7 | 20.2 |
+
+At the 90% point, the exchange now ends 1.8 s after the tasks instead of 4.7 s. Tasks end later in the second row, probably in part because gradients now flow while they run.
 
 ## What did not help
 
@@ -34,9 +47,12 @@ All of this is **simulated**, on the 96 machines' measured speeds and costs of b
 | Early stages' chunks go to nodes that end sooner: in the same rack; anywhere | 22.2; 23.0 | A rack has only neighbouring stages, and the links between racks are too thin. |
 | The same for the first six stages on a cluster without racks, mean of four draws | 21.1 against 22.0 | A node that owns nothing sends 1.0 times its shard, instead of moving 1.6 times. |
 
-So moving owners needs early and late stages in one rack. A replica cannot end much sooner than the others either: its stage is 60 to 70% busy, so at least three of five must stay.
+So moving the owners of many stages needs early and late stages in one rack. A replica cannot end much sooner than the others either: its stage is 60 to 70% busy, so at least three of five must stay.
 
 ## What stands in the way
 
 Each of R replicas sends and receives (R - 1) / R of its shard, whether directly or through relays. Only an owner outside the replicas adds a copy. That work can start only after the
 replica's last task, and the step's norm needs all of it. With 84M elements of 3.4 bytes in each direction, it is 4.5 core-seconds in the first layer of experts, which also ends last.
+
+A machine that becomes slow during the job keeps its chunks until the next plan. Its peers could sum for it, so that it receives one copy instead of R - 1, as with relays. That would remove three eighths
+of its exchange at five replicas, and move no state. It needs routes that all nodes change at the same step, and was not built.
