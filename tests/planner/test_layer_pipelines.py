@@ -98,6 +98,15 @@ def test_the_head_owns_the_first_experts_whose_replicas_are_in_all_racks():
         assert sum(node in list_nodes(head) for node in owners) > 0.8 * len(owners)
 
 
+@pytest.mark.parametrize(("uplink_gbit_s", "exchange"), [(2, "rack"), (20, "direct")])
+def test_only_thin_uplinks_get_relays(uplink_gbit_s, exchange):
+    cluster = describe_cluster(
+        96, nodes_per_rack=24, uplink_gbit_s=uplink_gbit_s, network_cpu_seconds_per_gb=8.0
+    )
+    builder = PipelineBuilder(Explorer(Problem(JOB, cluster), "search"))
+    assert builder.find_candidate().layout.exchange == exchange
+
+
 def test_a_wide_head_keeps_the_slices_of_the_other_stages():
     cluster = describe_cluster(48)
     schedule = build_plan(JOB, cluster, build_pipeline(cluster)).schedule

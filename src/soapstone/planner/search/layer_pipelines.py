@@ -49,11 +49,8 @@ _MIN_DELEGATED_RATIO = 1.2
 Its exchange would otherwise end the step alone. Those nodes have ended their own by then.
 """
 
-_SPREAD_STAGE_MARGIN = 1.25
-"""The factor on that stage's work, since the first router uses more experts than later ones."""
-
-_FIRST_STAGE_MARGIN = 1.3
-"""The factor on the few nodes of a small first stage, which begins and ends each step."""
+_HEAD_MARGIN = 1.15
+"""The factor on the head's work. All of it lies on the critical path, and a cut adds to it."""
 
 
 class PipelineShape(NamedTuple):
@@ -108,8 +105,22 @@ class PipelineBuilder:
         width = 1
         while width < _MAX_HEAD_WIDTH and head_ratio / width > _MAX_HEAD_RATIO:
             width *= 2
-        exchange: ExchangeName = "host" if "host" in self._exchanges else "direct"
+        exchange = self._choose_exchange(replica_count * layer_count)
         return PipelineShape(self._budgets[0], layer_count, width, exchange)
+
+    def _choose_exchange(self, replica_count: float) -> ExchangeName:
+        """Return relays if uplinks would delay a stage of `replica_count` in all racks.
+
+        Such a stage's bytes come in a burst, which the estimator averages over the step.
+        """
+        hardware = self._problem.hardware
+        node = self._problem.reference_node
+        core_seconds = hardware.get_cpu_byte_seconds(node, False) / hardware.nodes[node].cores
+        node_seconds = max(core_seconds, hardware.nic_byte_seconds[node])
+        rack_size = replica_count / len(set(hardware.rack_numbers))
+        if rack_size > 1 and rack_size * hardware.uplink_byte_seconds > node_seconds / 2:
+            return "rack"
+        return "host" if "host" in self._exchanges else "direct"
 
     def _list_neighbors(self, shape: PipelineShape) -> list[PipelineShape]:
         """Return `shape`, and the shapes that differ from it in one field."""
@@ -202,8 +213,7 @@ class _NodeAssignment:
         self._works = seconds + moved_bytes * np.median(byte_seconds)
         element_counts = costs[:, Column.EXCHANGED_ELEMENTS]
         self._is_small = element_counts < _SMALL_STAGE_FRACTION * np.median(element_counts)
-        self._works[0] *= _FIRST_STAGE_MARGIN if self._is_small[0] else 1.0
-        self._works[spread] *= _SPREAD_STAGE_MARGIN
+        self._works[-1] *= _HEAD_MARGIN
         self._spread = spread
         self._is_small[-1] = True
         self._sizes = self._count_nodes(widths[-1])
@@ -245,7 +255,8 @@ class _NodeAssignment:
         large_speed = speeds[: ceil((1 - small_fraction) * len(speeds))].mean()
         *loads, head_load = self._works / np.where(self._is_small, small_speed, large_speed)
         head_size = divide_replicas([*loads, head_load], len(speeds))[-1]
-        head_size = max(head_width, head_size - head_size % head_width)
+        head_size = head_width * max(1, round(head_size / head_width))
+        head_size = min(head_size, (len(speeds) - len(loads)) // head_width * head_width)
         return np.array([*divide_replicas(loads, len(speeds) - head_size), head_size])
 
     def _sort_by_cost(self, nodes: Iterable[int]) -> list[int]:
