@@ -40,7 +40,7 @@ Smaller gradients have since lowered that saving. Two ranks stay in the search, 
 |---|---|---|
 | Stages start at an MLP | The embedding then shares its nodes only with attention | 23.2 to 22.2 s on 96; 29.1 to 25.6 s on 440 with samples of 1,024 |
 | The head is cut among 2 or 4 ranks | Its forward task takes 0.75 s for 512 tokens, and a replica gets only 2 to 5 | 23.0 to 22.2 s on 96; 24.4 to 24.0 s on 440, and 26.9 to 25.6 s at 1,024 |
-| The slowest nodes and the most expensive links take the head and the first stage | A replica exchanges its whole layer, however little it computes | None with the figures of the join; 25.4 to 23.1 s on 440 with the true ones |
+| The slowest nodes and the most expensive links take the head and the first stage | A replica exchanges its whole layer, however little it computes | On 440, none with the figures of the join (25.5 s), and 23.1 s with the true ones |
 | Each rack holds whole stages | A byte through a full uplink cost twice the CPU time (measured) | None in the simulator, which lacks that cost |
 | The head's nodes own the first experts' chunks | Their gradients stay at 3.3 bytes an element while the others fall to 1.5, and their stage ends last | 22.3 to 20.9 s on 96; 26.3 to 21.4 s on 440. None for a dense model, which is therefore excluded. |
 | That stage has replicas in all racks, with relays if uplinks are thin | Otherwise one uplink carries all its gradients | Relays: 24.6 to 21.7 s with four uplinks of 4 Gb/s, and 30.4 to 23.9 s with five of 2 Gb/s |
@@ -70,8 +70,8 @@ I had given the first experts a quarter more nodes, because their tasks took 1.3
 | Forward tasks before input gradients | 3% faster with samples of 1,024, and 1 to 4% slower with 512 |
 | More replicas for early or for late stages | Within the noise; for the 30B job, 1 to 5% slower |
 | The head's nodes also run the first stage | Within 2% either way |
-| Late stages own the chunks of stages 2 to 6 too | 1.2 to 2 s slower than moving only the first experts: they cross racks, and their new owners are still busy |
-| Only head nodes of the same rack own them | No gain: a rack has three or four |
+| Late stages own the chunks of stages 2 to 6 too | 1.2 to 2.4 s slower than moving only the first experts: they cross racks, and their new owners are still busy |
+| Only head nodes of the same rack own them | 0.3 s on average: a rack has three or four |
 | No slices | 4% slower at 512, and 18% at 1,024. By the kernels' measured costs, four slices instead of two would cost 1.2 s and save 0.8 s. |
 
 ## What stands in the way

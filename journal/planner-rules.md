@@ -12,7 +12,7 @@
 3. **A random walk** changes the best layouts: a cut, a stage's options, or a group's width or nodes.
 4. **Simulations** take turns with steps 1 to 3. Each lowers the most promising untried layout or a neighbor of the best one, checks its memory, and corrects the estimates of similar ones.
 
-A pipeline of width 1 also competes with two regular ones, whose stages are whole layers. In one, each node has a single stage. In the other, each node has two
+Two regular pipelines, whose stages are whole layers, also compete. In [one](layer-pipelines.md), each node has a single stage. The other needs a first finalist of width 1, and each node has two
 consecutive stages, with other partners in each, so that routing can move work along the pipeline.
 
 `--search-seconds N` sets the length of the search, up to 300 s. The default is one step, or three for a job of 300 steps, between 0.3 and 45 s. It is at most a second for each node,

@@ -97,4 +97,4 @@ Four slices cost 12% in all, and two cost 10%. The model charges 15% for four. I
 
 ## Not built
 
-Slices of wide replicas and of the head.
+Slices of wide replicas and of the head. A [wide last stage](layer-pipelines.md#design) can follow sliced ones, and runs whole.
