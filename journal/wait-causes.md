@@ -75,7 +75,7 @@ Simulated before the changes, on one draw of speeds that deviate by 12%, at 7 co
 - **32 machines, and 480 at batch 256: the cost of bytes.** No priority or routing rule that I tried gained more than 2%. Even equal machines reach only 68% and 45% of the bound, and free bytes would give 81% and 64%.
 - **128 machines: the slowest group of four.** Its tasks take 52.6 s against a mean of 40.7, and routing cannot move work between stages. Another draw takes 54.8 s.
 - **Batch 2,048:** bytes cost 17 s, and slots 8 s. Its plan has unsliced gradients, so its first stages keep their chunks; I did not try to move them.
-- **The 30B job: memory.** A sliced slot keeps activations beside their gradients, and is 39% larger for that. Overwriting them [needs checksums by rows](token-slices.md#slices-of-input-gradients). 1.5 times the slots gave 127 s.
+- **The 30B job: memory.** A sliced slot keeps activations beside their gradients, and is 39% larger for that. Overwriting them [needs checksums by rows](token-slices.md#slices-of-input-gradients). 1.5 times the slots gave 127 s. [Gradient frames](gradient-frames.md) later gave 1.7 times.
 - Machines of one to eight cores were not simulated again; [their one run](large-clusters.md#other-shapes-and-sizes) lost 5.1 s to slower tasks and 6.6 s to fill and drain, of 33.2 s.
 
 ## 16 nodes on one machine
