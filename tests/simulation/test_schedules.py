@@ -128,7 +128,7 @@ def delete_links_of_earlier_generations(monkeypatch):
 
 
 def acknowledge_gradients_without_snapshot(monkeypatch):
-    monkeypatch.setattr(SnapshotSchedule, "_needs_snapshot", lambda schedule, number, step: False)
+    monkeypatch.setattr(SnapshotSchedule, "list_logged_chunks", lambda self, _: list(self._phases))
     monkeypatch.setattr(Ledger, "find_unavailable", lambda ledger, key, chunks: set())
 
 
