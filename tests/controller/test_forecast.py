@@ -26,8 +26,8 @@ def simulated():
     return find_plan(JOB, CLUSTER, "data")
 
 
-def observe_step(simulated, step_seconds, gradient_ratio=1.0, step=2):
-    """Return a forecast that has seen one step and its answer, and the plan's outline."""
+def observe_step(simulated, step_seconds, gradient_ratios=(1.0,), step=2):
+    """Return a forecast that has seen a step for each of `gradient_ratios`, and the outline."""
     desired = SimpleNamespace(specification_id="id", last_step=JOB.last_step)
     blobs = {"id": compress_value(Specification(JOB, Planning("data")))}
     requests = []
@@ -39,19 +39,22 @@ def observe_step(simulated, step_seconds, gradient_ratio=1.0, step=2):
         )
     )
     outline = outline_plan(JOB, simulated.plan)
-    byte_count = gradient_ratio * count_gradient_bytes(simulated.problem, simulated.assembly) / 4
-    work = StepWork(step_seconds=step_seconds, sent_bytes={"GradientData": int(byte_count)})
-    reports = {node.name: SimpleNamespace(work=work) for node in CLUSTER.nodes}
-    stored = SimpleNamespace(metrics=SimpleNamespace(step=step), reports=reports)
-    plan = SimpleNamespace(outline=outline)
-    forecast.request_correction(TracedStep(stored, plan, CLUSTER, SPEEDS))
+    for gradient_ratio in gradient_ratios:
+        byte_count = (
+            gradient_ratio * count_gradient_bytes(simulated.problem, simulated.assembly) / 4
+        )
+        work = StepWork(step_seconds=step_seconds, sent_bytes={"GradientData": int(byte_count)})
+        reports = {node.name: SimpleNamespace(work=work) for node in CLUSTER.nodes}
+        stored = SimpleNamespace(metrics=SimpleNamespace(step=step), reports=reports)
+        plan = SimpleNamespace(outline=outline)
+        forecast.request_correction(TracedStep(stored, plan, CLUSTER, SPEEDS))
     for request in requests:
         forecast.handle_answer(request, answer_request(request))
     return forecast, outline
 
 
 def test_a_wrong_prediction_is_simulated_again_with_measured_costs_and_bytes(simulated):
-    forecast, outline = observe_step(simulated, 2.0, gradient_ratio=0.5)
+    forecast, outline = observe_step(simulated, 2.0, gradient_ratios=[0.5])
     assert forecast.correct_cluster(CLUSTER).gradient_size_ratio == pytest.approx(0.5)
     measured = scale_cluster(CLUSTER, SPEEDS)
     expected, full_seconds = (
@@ -70,8 +73,13 @@ def test_a_large_correction_calls_for_one_search(simulated):
     assert not forecast.is_mispredicted(outline)
 
 
+def test_shrinking_gradients_are_expected_to_shrink_further(simulated):
+    forecast, _ = observe_step(simulated, 2.0, gradient_ratios=[1.0, 0.8])
+    assert forecast.correct_cluster(CLUSTER).gradient_size_ratio == pytest.approx(0.684, abs=1e-3)
+
+
 def test_a_repeated_exchange_leaves_the_gradient_size_ratio(simulated):
-    forecast, _ = observe_step(simulated, 2.0, gradient_ratio=2.0)
+    forecast, _ = observe_step(simulated, 2.0, gradient_ratios=[2.0])
     assert forecast.correct_cluster(CLUSTER) == CLUSTER
 
 

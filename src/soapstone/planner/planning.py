@@ -202,9 +202,9 @@ def assemble_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Asse
 
 
 @pause_collector()
-def predict_running_step(job: Job, cluster: Cluster, plan: Plan) -> float:
+def predict_running_step(job: Job, cluster: Cluster, plan: Plan, has_drift: bool = True) -> float:
     """Return the step time of `plan` at the speeds in `cluster`. Its workers have their memory."""
-    return simulate_step(*_assemble_running(job, cluster, plan)).step_seconds
+    return simulate_step(*_assemble_running(job, cluster, plan), has_drift=has_drift).step_seconds
 
 
 @pause_collector()

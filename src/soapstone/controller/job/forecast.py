@@ -21,6 +21,12 @@ MIN_STEP_SECONDS = 2.0
 MIN_SEARCH_CORRECTION = 1.2
 """A plan that was chosen with a prediction wrong by this factor may not be the best one."""
 
+TREND_EXPONENT = 0.7
+MAX_TREND_FACTOR = 1.3
+"""Gradients shrink while routing collapses. Traced steps double, so the mean step until the next
+one has continued about that part of the last change, in logarithms.
+"""
+
 
 class TracedStep(msgspec.Struct, frozen=True):
     """A step whose reports have spans, its plan, and that plan's nodes: profiles and `speeds`."""
@@ -40,6 +46,7 @@ class StepForecast:
         self._request: PlanRequest | None = None
         self._corrections: dict[bytes, float] = {}  # Of one compressed plan.
         self._searched_seconds: dict[bytes, float] = {}
+        self._gradient_bytes: dict[bytes, int] = {}
 
     def get_step_seconds(self, outline: PlanOutline) -> float:
         """Return the latest prediction for `outline`."""
@@ -58,6 +65,10 @@ class StepForecast:
         is_last = traced.step.metrics.step >= writer.desired.last_step
         if seconds < MIN_STEP_SECONDS or is_last:
             return
+        sent_bytes = sum(work.sent_bytes.get("GradientData", 0) for work in works)
+        trend = sent_bytes / (self._gradient_bytes.get(outline.plan) or sent_bytes or 1)
+        trend = min(MAX_TREND_FACTOR, max(1 / MAX_TREND_FACTOR, trend))
+        self._gradient_bytes = {outline.plan: sent_bytes}
         self._request = PlanRequest(
             job_id=self._context.job_id,
             specification=writer.blobs[writer.desired.specification_id],
@@ -67,7 +78,7 @@ class StepForecast:
             speeds=traced.speeds,
             running=outline.plan,
             is_forecast=True,
-            sent_gradient_bytes=sum(work.sent_bytes.get("GradientData", 0) for work in works),
+            sent_gradient_bytes=round(sent_bytes * trend**TREND_EXPONENT),
         )
         self._context.environment.request_plan(self._request)
 

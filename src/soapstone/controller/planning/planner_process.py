@@ -195,7 +195,7 @@ def forecast_step(job: Job, cluster: Cluster, running: Plan, sent_bytes: int) ->
     cluster = msgspec.structs.replace(cluster, gradient_size_ratio=ratio)
     return msgspec.structs.replace(
         outline_plan(job, running),
-        step_seconds=predict_running_step(job, cluster, running),
+        step_seconds=predict_running_step(job, cluster, running, has_drift=False),
         gradient_size_ratio=ratio,
     )
 

@@ -46,8 +46,8 @@ def get_drift_seconds(
         core_seconds[np.array(replicas)].max() * _get_expected_maximum(len(replicas[0]), deviation)
         for replicas in pools
     ]
-    pool_deviation = deviation / sqrt(min(len(nodes) * len(nodes[0]) for nodes in pools))
-    routed_seconds = max(seconds) + compute_expected_rise(np.array(seconds), pool_deviation)
+    pool_deviations = deviation / np.sqrt([len(nodes) * len(nodes[0]) for nodes in pools])
+    routed_seconds = max(seconds) + compute_expected_rise(np.array(seconds), pool_deviations)
     routed_seconds += max(map(min, schedule.micro_batch_seconds)) / 4
     return min(unrouted_rise, max(0.0, float(routed_seconds - core_seconds.max())))
 
@@ -71,17 +71,20 @@ def _get_expected_maximum(count: int, deviation: float) -> float:
     return 1 + compute_expected_rise(np.ones(count), deviation)
 
 
-def compute_expected_rise(busy_seconds: NDArray[np.float64], deviation: float) -> float:
+def compute_expected_rise(
+    busy_seconds: NDArray[np.float64], deviation: float | NDArray[np.float64]
+) -> float:
     """Return the expected rise of the largest of `busy_seconds`.
 
-    Each is multiplied by its own log-normal factor, whose logarithm has `deviation`. An integral,
-    unlike a random draw, gives a search no slow node to avoid.
+    Each is multiplied by its own log-normal factor, whose logarithm has its `deviation`. An
+    integral, unlike a random draw, gives a search no slow node to avoid.
     """
     largest = busy_seconds.max(initial=0.0)
-    if not largest or not deviation:
+    deviations = np.broadcast_to(deviation, busy_seconds.shape)[busy_seconds > 0]
+    if not largest or not deviations.any():
         return 0.0
-    edges = largest * np.exp(deviation * np.linspace(-4.0, 5.0, _POINT_COUNT))
+    edges = largest * np.exp(deviations.max() * np.linspace(-4.0, 5.0, _POINT_COUNT))
     middles = (edges[1:] + edges[:-1]) / 2
-    scores = np.log(middles[:, None] / busy_seconds[busy_seconds > 0]) / deviation
+    scores = np.log(middles[:, None] / busy_seconds[busy_seconds > 0]) / deviations
     probabilities = np.interp(scores, _SCORES, _NORMAL_PROBABILITIES).prod(axis=1)
     return float(edges[0] + (1 - probabilities) @ np.diff(edges) - largest)

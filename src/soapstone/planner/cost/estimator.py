@@ -4,7 +4,7 @@ It only ranks candidates: predictions and memory checks come from the lowered pr
 """
 
 from collections import Counter
-from math import ceil, log2, sqrt
+from math import ceil, log2
 from typing import NamedTuple
 
 import numpy as np
@@ -123,8 +123,8 @@ class _Estimator:
         )
         seconds, ends = self._run_waves(slot_counts, start_times, store_link_seconds)
         seconds *= get_coupling_factor(problem.hardware, self._layout.is_coupled)
-        deviation = problem.hardware.speed_deviation / sqrt(node_counts.min())
-        seconds += compute_expected_rise(busy_seconds, deviation)
+        deviations = problem.hardware.speed_deviation / np.sqrt(node_counts)
+        seconds += compute_expected_rise(busy_seconds, deviations)
         link_seconds = self._shares * loads.link_seconds + loads.fetch.seconds + loads.flush.seconds
         link_seconds = link_seconds @ members
         seconds = _combine_limits(seconds, max(link_seconds.max(), loads.uplink_seconds.max()))

@@ -43,11 +43,14 @@ class Simulation:
         return self.step_seconds - max(self.timeline.ends) + self.timeline.ends[self.barrier]
 
 
-def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True) -> Simulation:
+def simulate_step(
+    problem: Problem, assembly: Assembly, contention: bool = True, has_drift: bool = True
+) -> Simulation:
     """Simulate from the start of one AdamW update to the start of the next.
 
     Turn `contention` off only for comparison: it gives each activity all its resources alone,
-    which underestimates all-to-all traffic (journal/simulator.md).
+    which underestimates all-to-all traffic (journal/simulator.md). Turn `has_drift` off for speeds
+    that were measured after the plan was made: their own noise already unbalances it as much.
     """
     hardware = problem.hardware
     schedule = assembly.schedule
@@ -91,7 +94,8 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
                     busy_seconds[resource] = busy_seconds[cores[len(cores) // 2]]
     first, *others = assembly.strategy.stages
     is_coupled = bool(others) or first.width > 1 or not first.is_resident
-    step_seconds = max(timeline.ends) + get_drift_seconds(hardware, assembly, busy_seconds)
+    step_seconds = max(timeline.ends)
+    step_seconds += get_drift_seconds(hardware, assembly, busy_seconds) if has_drift else 0.0
     step_seconds += (get_coupling_factor(hardware, is_coupled) - 1) * timeline.ends[barrier]
     spans += tasks.spans
     return Simulation(
