@@ -51,6 +51,27 @@ A wide stage could not be part of a sliced pipeline. The last one now can: it ru
 A first search on many nodes ends with this candidate, unless another estimate is 6% faster. That takes about 7 s of one core for this job on 440 machines, against 20 to 30 s before, and 18 s for Qwen3-30B-A3B on 480.
 That job's step did not change: 112.6 s, against 113.1 s for the best other finalist.
 
+## Other shapes
+
+Each plan was searched with the default settings, by the search of a06c7d6b and by this one. Both are simulated by the present code on the true speeds, so the difference is the plan's alone.
+The first six rows preceded the last change of the head's share.
+
+| Machines, sample length, model | Before, s | Now |
+|---|---|---|
+| 440, 512 | 27.5 | 21.2 |
+| 440, 256 | 25.3 | 20.8 |
+| 440, 1,024 | 27.1 | 22.1 |
+| 440, 2,048 | 28.2 | 26.3 |
+| 440, 512, 28 layers with 4 of 32 experts | 21.3 | 18.7 |
+| 440, 512, 10 layers of width 1,536 | **23.8** | 24.5 |
+| 440, 512, 20 layers with 6 of 96 experts and a tied head | 18.3 | 16.4 |
+| 440, 512, 12 layers of width 2,048 and 100,000 entries | 30.2 | 30.2 |
+| 440, 512, the dense 1.1B model | 29.1 | 29.1 |
+| 96, 512, two draws | 21.3, 23.0 | 19.2, 19.3 |
+| 128, 1,024 | 24.0 | 22.0 |
+
+With layers of width 1,536, two ranks are slightly faster, and the first search ends before it simulates them. With 100,000 entries of 2,048, the embedding leaves the first stage one slot, so the pipeline is useless and the search takes 37 s.
+
 ## Measured
 
 One run each on the same 96 machines, with the reference's digests. Each row has other changes too.
@@ -72,6 +93,7 @@ I had given the first experts a quarter more nodes, because their tasks took 1.3
 | The head's nodes also run the first stage | Within 2% either way |
 | Late stages own the chunks of stages 2 to 6 too | 1.2 to 2.4 s slower than moving only the first experts: they cross racks, and their new owners are still busy |
 | Only head nodes of the same rack own them | 0.3 s on average: a rack has three or four |
+| The embedding in a stage of its own | 23.4 to 21.4 s with 152,000 entries and samples of 1,024, and no gain at 512. The estimator puts it at twice its step, so the search cannot choose it. |
 | No slices | 4% slower at 512, and 18% at 1,024. By the kernels' measured costs, four slices instead of two would cost 1.2 s and save 0.8 s. |
 
 ## What stands in the way
