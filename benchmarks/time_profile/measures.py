@@ -54,10 +54,13 @@ def get_percentile(values: Iterable[float], fraction: float) -> float:
 
 
 def find_events(traces: Traces, name: str, generation: int = 0, step: int = 0) -> dict[str, Event]:
-    """Return the first such event of each machine that has one."""
+    """Return one such event of each machine that has any.
+
+    With a `step`, it is the last, since a step may be repeated. Otherwise it is the first.
+    """
     found: dict[str, Event] = {}
     for machine, events in traces.items():
-        for event in events:
+        for event in reversed(events) if step else events:
             if event.name == name and (event.generation, event.step) == (generation, step):
                 found[machine] = event
                 break

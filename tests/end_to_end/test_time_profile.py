@@ -85,6 +85,13 @@ def test_a_phase_has_percentiles_by_nearest_rank():
     assert phase.list_last_machines() == ["m19", "m20"]
 
 
+def test_a_repeated_step_ends_with_its_last_barrier():
+    events = [Event(1, "Join"), Event(2, "barrier", 1, 1), Event(3, "barrier", 1, 1)]
+    traces = {"m0": [*events, Event(4, "Join")]}
+    assert measures.find_phase(traces, "barrier", 1, 1).times == {"m0": 3}
+    assert measures.find_phase(traces, "Join").times == {"m0": 1}
+
+
 def test_core_shares_count_the_part_of_each_sample_in_the_window():
     events = [
         Event(0, "machine"),
