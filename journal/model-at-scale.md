@@ -60,6 +60,18 @@ Shares above 1 for cheap nodes gained 1.5% more with known costs, lost 1% withou
 The prediction that `status` showed never changed. Now the planner simulates the running plan again after each step that has spans. The measured time itself would be a perfect prediction, and would hide every error of the model.
 The first version skipped that if the step was within 5% of its prediction. Step 2 waits for the first snapshot, so it once confirmed a prediction that was 14% too slow for the next steps.
 
+The next version was 13 and 15% too slow after step 2, for two reasons. Gradients shrank by a tenth in each of the first steps, so it now continues their trend. And it added drift to measured speeds,
+whose own noise already unbalances a plan that was not made for them. The last column **replays** each run's step 2 with both changes, which were chosen on the third row.
+
+| Real run on 96 machines | Mean of steps 3 and 4, s | Predicted at the time: before step 1 | After step 2 | Replayed |
+|---|---|---|---|---|
+| 28d5e525, whose exchange had a convoy that the simulator lacks | 28.2 | 32.4 (+15%) | | 25.6 (-9%) |
+| 5092b1b3 | 27.1 | 24.8 (-9%) | 31.0 (+14%) | 29.1 (+7%) |
+| 48477395 | 20.6 | 24.8 (+20%) | 23.8 (+15%) | 21.8 (+6%) |
+| 722e0145 | 20.0 | 23.4 (+17%) | 22.6 (+13%) | 21.4 (+7%) |
+
+The drift of each stage, which came later, lowers the first prediction by about 0.9 s.
+
 A correction by a factor of 1.2 starts a search. The search that replaces a preliminary plan waits for the first step, because speeds correlate 0.9 between steps, and 0.5 with those at join.
 A plan for measured figures simulated 0 to 15% faster than the first plan in six cases, with a median of 5%.
 
@@ -67,6 +79,19 @@ A plan for measured figures simulated 0 to 15% faster than the first plan in six
 
 The busiest of the 96 spent 16.5 s in tasks, and the mean one 8.7 s. **The planner knew that:** the same plan gives 15.7 s on equal machines, and 18.2 s with the figures at join. It had layers on four replicas beside stages with a third of their work.
 Of the variance between machines, the plan explains 48%, and with the figures at join 64%. In another run one machine passed its probe and then ran at 0.4 of the usual speed, which cost about 4 s of 28.
+
+## 440 machines, simulated
+
+The batch is 300 x 512, in eight racks. Each node has the speed and the cost of a byte that one of the 96 had in step 4 of the old runtime, and gradients have their size in that step. Each plan is simulated with its own runtime's terms.
+On 96 machines this method gives 26.7 s for a measured 26.9 s before, and 19.6 s for about 20.0 s after.
+
+| | Step with drift, s | Speedup | Tasks | Fill | Between tasks | Drain | Exchange | GB of gradients, weights, activations and second copies |
+|---|---|---|---|---|---|---|---|---|
+| 77115ddf | 28.3 | | 7.3 | 5.3 | 3.0 | 4.4 | 7.1 | 107, 36, 22, 9 |
+| 28cc1d6d, first plan | 20.0 | 1.42 | 7.8 | 2.8 | 2.1 | 2.7 | 3.7 | 65, 19, 20, 6 |
+| Its replacement from measured figures, on 386 nodes | 17.9 | 1.58 | 8.6 | 2.3 | 1.7 | 1.7 | 2.7 | 57, 17, 20, 6 |
+
+The two plans were predicted at 20.6 and 18.1 s. This is one draw of machines. In two others the replacement gained at most 2%, and it needs enough remaining steps to repay a restart.
 
 ## What failed
 
@@ -82,5 +107,5 @@ Of the variance between machines, the plan explains 48%, and with the figures at
 - An int8 job of two layers and the whole head on 12 four-core machines was predicted 40% too slow at join, and 7% after step 2. Its head ran 1.3 times as fast as the probe of four threads implied, and its layers did not. On one core the head matches the model.
 - An int8 forward pass of experts takes 1.4 to 2 times its modelled time, probably for the leading rows in bfloat16.
 - The simulator has one uplink for each rack. These machines had a cap for each pair of racks, and a byte through a full cap cost twice the CPU time.
-- Gradients still shrink by a tenth in each of the first steps, so a ratio from step 2 is too high for step 5.
+- The sizes of gradients come from jobs on Zipf-distributed tokens without warm-up, whose routing collapses. With even routing, the first prediction's exchange is too short until step 1 has been measured.
 - A host's idle load, 6% of a core, is not simulated. The fixed cost of messages is charged beside a calibrated cost that includes it. Both are about 0.8 s of that step, with opposite signs.

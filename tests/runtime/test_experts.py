@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -62,6 +63,18 @@ def test_a_node_keeps_rounded_experts_in_the_encoding_that_needs_less_memory(tmp
     assert shard.parameter.encoding is BFLOAT16
     assert shard in StateLayout([whole], templates).shards
     assert shard not in StateLayout([part], templates).shards
+
+
+def test_rounded_shards_that_hold_their_owners_weights_do_not_overlap(tmp_path):
+    job = build_tiny_job(tmp_path, "olmoe", precision="bf16")
+    graph = build_graph(job)
+    plan = plan_job(job, build_cluster(1), "data")
+    templates = lower_strategy(job, graph, plan.strategy).templates[0]
+    offsets = StateLayout(graph.chunks, templates).shards
+    shards = sorted(offsets, key=offsets.get)
+    assert any(shard.parameter.is_rounded for shard in shards[:-1])
+    for shard, following in pairwise(shards):
+        assert offsets[shard] + 4 * shard.region.element_count <= offsets[following]
 
 
 def list_features(job, plan):
