@@ -68,9 +68,13 @@ The first six rows preceded the last change of the head's share.
 | 440, 512, 12 layers of width 2,048 and 100,000 entries | 30.2 | 30.2 |
 | 440, 512, the dense 1.1B model | 29.1 | 29.1 |
 | 96, 512, two draws | 21.3, 23.0 | 19.2, 19.3 |
+| 96, 512, 28 layers with 4 of 32 experts | 20.9 | 17.0 |
+| 96, 512, 10 layers of width 1,536 | **22.5** | 23.6 |
 | 128, 1,024 | 24.0 | 22.0 |
 
-With layers of width 1,536, two ranks are slightly faster, and the first search ends before it simulates them. With 100,000 entries of 2,048, the embedding leaves the first stage one slot, so the pipeline is useless and the search takes 37 s.
+With layers of width 1,536, the old search's plan on 440 has two ranks, and this one ends before it simulates any such plan. With 100,000 entries of 2,048, the embedding leaves the first stage one slot, so the pipeline is useless and the search takes 37 s.
+
+Dense float32 jobs, planned for equal machines and simulated on one draw of speeds: the 1.1B model changed by under 1% on 64 and on 480 machines, and the 3B model on 128 went from 67.2 to 69.1 s.
 
 ## Measured
 
