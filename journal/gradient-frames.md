@@ -99,6 +99,7 @@ All on the patched simulator, and on the 30B job unless stated.
 
 With a plan of whole layers, the 30B job simulates to 110 s at known speeds, and to 104.5 s with ten times the slots. If part of each speed is unknown and speeds drift by 14%, it takes 119.5 to 121.5 s, and ten times the slots gain 3 s.
 The mean machine then spends 80 s in tasks, 7 s in the fill, 19 s between tasks and 14 s at the end.
+A later search's plan, with a larger head, took 102 s in the planner's simulator, and 114.5 to 120.7 s in the patched one with those unknown speeds and drift.
 
 - **Unequal stages.** A machine holds one layer, so routing cannot move work between stages, and the slowest of 48 groups of eight or nine sets the pace. On an earlier plan, their known speeds ranged from 7.9 to 9.7 median machines.
   Swapping machines until they were within 3.4% gained 9 s.
