@@ -74,6 +74,8 @@ The whole model on 96 machines, with about five replicas, one run each. All dige
 
 **That run was no faster.** The exchange was [not limited by its bytes](exchange-messages.md), and the first layer ended the step.
 
+The tests' models have experts that are too small for factors. So 174 random plans of one layer with larger experts ran once, in float32 and bfloat16. 60 of them sent factors, and all had the reference's digests.
+
 ## Not built
 
 - int8 sums have 10 bits, dither noise and a multiplier for each row, and the 30B job has 14,000 tokens for each expert and replica.
