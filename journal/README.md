@@ -44,6 +44,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [task-policy](task-policy.md) | The first interface between task policies, the executor and the simulator |
 | [routing](routing.md) | Slots, priorities, lanes and routing at run time, which replaced stored orders |
 | [token-slices](token-slices.md) | Tasks in slices of rows, to shorten a pipeline's fill and drain |
+| [gradient-frames](gradient-frames.md) | Sharing the memory of sliced input gradients, and joint pieces of weight gradients |
+| [layer-pipelines](layer-pipelines.md) | Pipelines of whole layers with a wide head, and why cutting experts does not pay |
 | [large-sparse-plans](large-sparse-plans.md) | Qwen3-30B-A3B on 480 small machines: scarce slots, slices of experts, and the first stage |
 | [staggering](staggering.md) | Moving work between stages: overlapping groups, and what else was ranked |
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
@@ -57,6 +59,10 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [relays](relays.md) | Weights and gradients through hosts and racks, packed or as bfloat16 |
 | [step-ends](step-ends.md) | Embedding rows on demand, commits that yield, the packed log, and why there are no twin owners |
 | [weight-deltas](weight-deltas.md) | Weights as packed differences from the previous step |
+| [low-rank-gradients](low-rank-gradients.md) | An expert's gradient as factors and an exact residual |
+| [exchange-messages](exchange-messages.md) | The convoy in the gradient exchange, fair buffers, and several chunks a message |
+| [packed-activations](packed-activations.md) | A lossless code for activations, and what a byte and a hop cost |
+| [model-at-scale](model-at-scale.md) | Why steps on hundreds of machines were predicted too slow, and correcting a running job's prediction |
 | [simulator](simulator.md) | The contention model and its calibration |
 | [scheduler](scheduler.md) | The task order, micro-batches in flight and the assignment of owners |
 | [link-measurement](link-measurement.md) | Measuring link rates and their CPU cost when nodes join |
@@ -88,9 +94,11 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [parallel-backups](parallel-backups.md) | Many writers of one backup, in the same format |
 | [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
+| [second-copies](second-copies.md) | Fewer bytes for the second holder: packed gradients and derived snapshots |
 | [kept-work](kept-work.md) | Finishing a step on the survivors: what is kept, how it is proved, and when the workers switch |
 | [churn-profile](churn-profile.md) | Where the time goes under frequent losses and short jobs, the limits, and the change to one stage |
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
+| [large-recoveries](large-recoveries.md) | Repairs instead of searches, rebalanced stages, and returning nodes |
 | [integrity](integrity.md) | Checksums without windows, computing each update twice, and finding faulty cores with small slices |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
 | [encryption](encryption.md) | AES-GCM on every connection, against TLS; bounding the ciphertext in memory |

@@ -512,7 +512,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [A full-state export never stopped generating](backup-lacks-stop-token.md)
 - [A test of bit flips failed now and then, because it flipped padding](bit-flip-test-hits-padding.md)
 - [A controller that could not release writes kept its term](blocked-controller-keeps-term.md)
-- [Query and key gradients that nearly cancel are rounding error (open)](cancelling-query-gradients.md)
+- [Query and key gradients that nearly cancel were rounding error in int8](cancelling-query-gradients.md)
 - [A rerun or a resume silently trained without masks](changed-masks-ignored.md)
 - [`tokenize --chat` trained the wrong tokens](chat-masks-train-wrong-tokens.md)
 - [Some checkpoints trained on rounding errors](checkpoint-trains-on-rounding-errors.md)
@@ -614,6 +614,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [A refused `export --tokenizer` had already replaced the stored tokenizer](refused-export-replaces-tokenizer.md)
 - [A refused fork or thread ended a node, and an exception ended its background threads](refused-fork-ends-node.md)
 - [One write that etcd refused stopped the cluster for good](refused-write-blocks-log.md)
+- [A bfloat16 job got no regular pipeline](regular-pipelines-in-bfloat16.md)
 - [A new server with a removed node's name got no work](removed-name-stays-drained.md)
 - [A repeated idempotency key accepted another `[plan]`](repeated-key-ignores-plan.md)
 - [A restart let one holder's chain exceed the snapshot interval](restart-extends-the-longer-chain.md)
@@ -624,6 +625,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [A resume trained a copy of a begun file in the same epoch](resume-trains-copied-file.md)
 - [A job that kept retrying never regained its second copy](retry-discards-copy.md)
 - [A rollback of the store during a restore lost pages](rollback-during-restore.md)
+- [An owner's weights overlapped in a bfloat16 job with experts](rounded-shard-overlaps-state.md)
 - [The latency of S3 made an intact backup unusable](s3-latency-hides-backup.md)
 - [`--search-seconds` did not bound the search](search-exceeds-its-seconds.md)
 - [The search could not give an idle node a part of a stage](search-misses-idle-node.md)
