@@ -93,3 +93,5 @@ The pacer pauses only if the last commit was short. A generation's first commit 
 
 - The commit still takes about 2 s of each of the 96 machines: 58 MB each way at 11 s/GB, and 0.8 s in our threads. The gradients are now within about a bit of their entropy.
 - A generation's first step sends 12 bytes a parameter, 21 GB here, which made the second step about 5 s longer.
+- In one later run, that snapshot saturated the links between racks, and one connection for activations then carried only about 0.2 MB/s for 22 s. The step took 48.8 s instead of about 25, with the right digest.
+  Its sender wrote every 4 s, so the socket was the limit. A stale bandwidth estimate of BBR is a guess: no TCP statistics were recorded.
