@@ -70,7 +70,7 @@ bytes. Any other pinned step keeps its chains.
 
 After a restart, a chunk continues its chain if both of its holders have the loaded step, and if that is
 true of at least half of its owner's chunks. The index of that segment names the loaded step's generation.
-Other chunks begin with a snapshot. Pairs of holders stay together unless the plan has new owners.
+Other chunks begin with a snapshot. Pairs of holders stay together where they can.
 
 `checkpoint.snapshot_every` sets K, for example with `--set checkpoint.snapshot_every=1`. Otherwise the
 planner considers 1; the highest of 2 to 4 whose log takes at most three quarters of the space that full
