@@ -61,7 +61,10 @@ def test_a_node_keeps_rounded_experts_in_the_encoding_that_needs_less_memory(tmp
     whole = graph.chunks_by_parameter[shard.parameter][0]._replace(region=shard.region)
     part = whole._replace(region=shard.region._replace(row_stop=shard.region.row_stop // 3))
     assert shard.parameter.encoding is BFLOAT16
-    assert shard in StateLayout([whole], templates).shards
+    layout = StateLayout([whole], templates)
+    assert shard in layout.shards
+    weights, next_array, *_ = layout.chunks[whole.number]
+    assert next_array - weights >= 4 * shard.region.element_count
     assert shard not in StateLayout([part], templates).shards
 
 
