@@ -26,6 +26,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [checked-grids](checked-grids.md) | A grid from the step's real gradient, and repeating a step that it does not fit |
 | [large-attention-scores](large-attention-scores.md) | Float32 for the layers whose scores need it, and when a job stops instead |
 | [rounding-probe](rounding-probe.md) | Computing a first step again with other roundings, and why single matrices have no limit |
+| [few-rows](few-rows.md) | The experts' kernels when each expert has few rows |
 | [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
 | [preemption](preemption.md) | Kernel threads stalled by I/O threads; the job ring, and yielding between work items |
 | [commit-phases](commit-phases.md) | Where a commit's time goes on nodes of 16 cores; the replay overlaps the writes |

@@ -41,7 +41,7 @@ A node that owns more than half of a shard still keeps it in float32, once, so n
 | 512 | 44.5 / 44.1 | 34.1 / 29.2 | 21.5 |
 | 2,048 | 150 / 136 | 116 / 102 | 86 |
 
-The first commit of this [reserved too few bytes](bugs/rounded-shards-overlap.md) on such a node.
+The first commit of this [reserved too few bytes](bugs/rounded-shard-overlaps-state.md) on such a node.
 
 ## What remains
 
