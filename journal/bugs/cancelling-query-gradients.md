@@ -43,12 +43,16 @@ These are the real kernels, from the states of an uncorrected run. Each cell has
 | 24 | 936%, 37 | 48%, 0 | 44%, 0 | 59%, 2 |
 | 40 | 13%, 0 | 13%, 0 | 12%, 0 | 3%, 0 |
 
-**Still open.** What remains comes from the rounding of the projections and of their bfloat16 results, so no attention kernel removes it. The constructed checkpoint has 169%,
+**Still open.** In these cases, what remains comes from the rounding of the projections and of their bfloat16 results, so no attention kernel removes it. The constructed checkpoint has 169%,
 and up to 42% even in `fp32`. `bf16` has the same mismatch in its denominator, and was left as it is.
+
+An independent model tester, arithmetic, showed that the fix is incomplete if a sample's first value is unlike the others. With samples that begin with a padding token, whose embedding is zero,
+a key gradient was 83% off, against 21% with float32 attention and 10% in `bf16`. Nothing is centered then: in one attention operator, a zero first value raises the error of later queries from 1% to 24%.
+Centering each tile of values on one of its own predecessors should help, and has not been tried.
 
 **Cost.** A slot holds one more byte for each query feature: 4 KB a token in a layer of Qwen3-30B-A3B. On one shared Zen 4 core, with heads of 128 and 2,048 tokens, the forward pass, the deltas and the backward pass took
 278, 5.5 and 525 ms with the fix, and 284, 3.5 and 567 ms without. With heads of 64 and 512 tokens it was 48, 3.7 and 102 against 47, 2.3 and 105. Only the deltas' difference is resolved.
 Jobs without the fix run the backward pass's new steps too, so those are in both figures: one FMA for each 16 scores, and one pass over each loaded tile.
 
 **Tests.** `tests/optimizer/test_similar_tokens.py`, and the compensated cases of `tests/graph/operators/test_attention.py`, which include cuts and causality.
-`tests/known_issues/test_models.py` has the constructed checkpoint.
+`tests/known_issues/test_models.py` has the constructed checkpoint and the zero first value.

@@ -2,11 +2,14 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.optimizer.adamw import build_update
 from soapstone.spec.metrics import StepMetrics
+from tests.graph.operators.test_attention import compute_expected, generate_similar_inputs
+from tests.support.attention import Case
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.gradient_errors import convert_to_stored, measure_errors, resolve_case
@@ -58,3 +61,12 @@ def test_similar_tokens_give_accurate_query_and_key_gradients_in_int8(tmp_path):
     job = resolve_case(tmp_path, "qwen2", "large_logits", "int8", step_count=1)
     (errors,) = measure_errors(job, tmp_path)
     assert max(errors.values()) < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first value is a center")
+def test_similar_values_after_a_zero_value_give_accurate_query_gradients_in_int8():
+    case = Case((512,), 1, 2, 32, window=20, magnitude=1.0).compensate()
+    inputs = generate_similar_inputs(case)
+    inputs[2][0] = 0
+    actual, exact = case.run(inputs=inputs)[1][40:], compute_expected(case, None, inputs)[1][40:]
+    assert np.linalg.norm(actual - exact) < 0.02 * np.linalg.norm(exact)
