@@ -56,3 +56,14 @@ replica's last task, and the step's norm needs all of it. With 84M elements of 3
 
 A machine that becomes slow during the job keeps its chunks until the next plan. Its peers could sum for it, so that it receives one copy instead of R - 1, as with relays. That would remove three eighths
 of its exchange at five replicas, and move no state. It needs routes that all nodes change at the same step, and was not built.
+
+## Cost in memory
+
+These are the planner's least MiB a node, for jobs that each version resolved from the same file. A running job whose stored plan no longer fits was not tried.
+
+| Job | A `data` plan of 77115ddf: there, before these changes, after | The smaller of `pipeline` and `fsdp` |
+|---|---|---|
+| 28M in float32, 8 nodes | 796, 847, 862 | 364, 426, 432 |
+| 135M in bfloat16, 4 nodes | 3,498, 3,494, 3,537 | 1,130, 1,182, 1,188 |
+| 135M in int8, 2 nodes | 2,793, 2,787, 2,862 | 1,904, 1,914, 1,916 |
+| 130M OLMoE in bfloat16, 4 nodes | 2,530, 2,544, 2,492 | 1,090, 1,134, 1,140 |
