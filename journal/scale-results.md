@@ -199,6 +199,21 @@ python -m benchmarks.step examples/qwen3_30b_a3b/config.json --precision int8 --
     --vocabulary-size 16384 --sequence-length 2048 --micro-batches 8 --slots 8 --steps 3
 ```
 
+### The layer timed again
+
+`benchmarks/token_cost.py` extrapolates from one profile, instead of from differences of short runs. The idle machine that we got for 821b2188 was a Zen 3 (AVX2), so these three runs on 32 threads do not replace the Zen 5 rate.
+
+| Core-ms a token | Experts | Projections | Attention | Head | Rest | In all |
+|---|---|---|---|---|---|---|
+| At a float32 peak of 72 GFLOP/s a core | 156 | 76 | 56 | 23 | 18 | 330 |
+| 84 | 133 | 65 | 48 | 20 | 17 | 284 |
+| 77 | 131 | 65 | 48 | 19 | 17 | 280 |
+
+With `gflops_per_core = 29.2`, which is 89 x 93 / 284, the simulator gives a step of 86 s and 59 days. The aim of 16 days needs about 74 core-ms, and is missed.
+
+The 93, 80 and 70 on Zen 5 were single runs of three commits. Here one commit varied by 18% between runs, in all products alike, which would explain most of their spread. The kernels also
+[changed between them](step-roofline.md#the-sparse-30b-model). We could not separate the two causes without a Zen 5.
+
 ## Up to 1,000 nodes on one machine (measured)
 
 These runs used 6 cores of a busy AMD EPYC (Zen 5) machine and Llama models of 0.1M to 0.4M
