@@ -71,6 +71,8 @@ whose own noise already unbalances a plan that was not made for them. The last c
 | 722e0145 | 20.0 | 23.4 (+17%) | 22.6 (+13%) | 21.4 (+7%) |
 
 The drift of each stage, which came later, lowers the first prediction by about 0.9 s.
+In [three runs of the final code](where-time-goes.md#the-olmoe-on-96-one-core-machines), the errors for steps 3 to 5 were +11 to +18% before step 1, and +2 to +10% after step 2.
+The [30B job](where-time-goes.md#the-30b-job-on-480-machines) was predicted at 101 s. Its computations took 94 to 116 s, but both of its steps needed two.
 
 A correction by a factor of 1.2 starts a search. The search that replaces a preliminary plan waits for the first step, because speeds correlate 0.9 between steps, and 0.5 with those at join.
 A plan for measured figures simulated 0 to 15% faster than the first plan in six cases, with a median of 5%.
