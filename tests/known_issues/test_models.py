@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.optimizer.adamw import build_update
@@ -12,6 +13,7 @@ from tests.graph.operators.test_attention import compute_expected, generate_simi
 from tests.support.attention import Case
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
+from tests.support.engines import run_reference
 from tests.support.gradient_errors import convert_to_stored, measure_errors, resolve_case
 from tests.support.gradient_scale import check_first_gradient, resolve_job_with_tiny_row
 from tests.support.jobs import build_tiny_job
@@ -70,3 +72,12 @@ def test_similar_values_after_a_zero_value_give_accurate_query_gradients_in_int8
     inputs[2][0] = 0
     actual, exact = case.run(inputs=inputs)[1][40:], compute_expected(case, None, inputs)[1][40:]
     assert np.linalg.norm(actual - exact) < 0.02 * np.linalg.norm(exact)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one matrix repeats a whole step")
+def test_int8_computes_each_step_after_the_first_once(tmp_path, caplog):
+    options = {"precision": "int8", "last_step": 10, "gradient_version": 3}
+    job = build_tiny_job(tmp_path, config={"num_hidden_layers": 16}, **options)
+    with caplog.at_level("INFO", "soapstone.optimizer.step"):
+        run_reference(replace(job, optimizer=replace(job.optimizer, warmup_steps=0)))
+    assert {item.args[0] for item in caplog.records if "is repeated" in item.msg} <= {1}
