@@ -4,7 +4,9 @@ Each value is the latest measured. A dagger (†) marks one from 095310ed or ear
 
 | Area | Target | Value | Met |
 |---|---|---|---|
-| [Full size](where-time-goes.md) | The 30B job within twice its limit | 150 and 160 s against 66 s, on 480 four-core machines; 47% of core time waits. [Later changes](wait-causes.md) gain 1 to 10% in simulation, and have not run at that size. | No |
+| [Full size](where-time-goes.md) | The 30B job within twice its limit | 220 and 205 s against 59 s, on 480 four-core machines, because int8 [computed both steps twice](bugs/repeated-int8-steps.md). One computation took 94 to 116 s. | No |
+| | It computes within 45 s of its submission | 34 s | Yes |
+| | A 2B OLMoE on one-core machines commits 1.6 times the fourth release's tokens/s | 1.44 times on 96 machines, and 1.42 simulated on 440 | No |
 | [Safety](metadata-log.md) | No known loss or wrong answer, apart from the stated limits | None is known | Yes |
 | | 5,000 [restore schedules](log-simulation.md), which fail without any one rule | 5,000 new seeds: no loss, and two hangs under a clock that was set back, which 69feb539 fixes. 500 more after that: no violation. Scripted histories catch all 15 removed rules, and 500 random ones 12 †. | Yes |
 | | An independent check on real processes | [No loss or wrong answer](final-review.md) in 1,014 faults and 583 flipped bits. 1,000 nodes lost ten, and a 1.1B model one with its disk, with equal digests. | Yes |

@@ -92,7 +92,7 @@ These are the last tenth of step 2's first computation, against the mean machine
 
 1. **Repetitions.** The [check of int8's grids](checked-grids.md) is younger than the first run. It computes the whole step again if a single matrix fails, and this model has hundreds. That took 103 and 94 s, without which both steps would have been within twice the limit.
    Two steps do not show how often later steps repeat. The job of two layers repeated step 2 in one of two runs, for one matrix. A narrow model of 48 layers repeated none of four steps, so it did not warn us.
-   The simulator has no term for this, and neither have the simulated days of the lab's job. Repeating only the failed matrices' gradients, or a margin that grows with their number, has not been tried.
+   [Tiny models](bugs/repeated-int8-steps.md) repeat later steps too, without a warm-up. The simulator has no term for this, and neither have the simulated days of the lab's job. Repeating only the failed matrices' gradients, or a margin that grows with their number, has not been tried.
 2. **The end of a computation.** The mean machine waits 25 s after its last task. The last machine ends its tasks 14 s after the 90% point.
 3. **Slow machines.** The slowest joined at 12 GFLOP/s. The median machine's tasks took 65 s, and the longest 89 s.
 

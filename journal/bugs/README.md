@@ -616,6 +616,7 @@ Here, a K, W, H or R number is an entry of the list of known bugs of 77115ddf.
 - [One write that etcd refused stopped the cluster for good](refused-write-blocks-log.md)
 - [A bfloat16 job got no regular pipeline](regular-pipelines-in-bfloat16.md)
 - [A new server with a removed node's name got no work](removed-name-stays-drained.md)
+- [One matrix makes int8 repeat a whole step (open)](repeated-int8-steps.md)
 - [A repeated idempotency key accepted another `[plan]`](repeated-key-ignores-plan.md)
 - [A restart let one holder's chain exceed the snapshot interval](restart-extends-the-longer-chain.md)
 - [A resume lost the precision and batch size that a program had set](resume-drops-client-training-settings.md)
