@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soapstone.graph.encoding import BFLOAT16, decode_values
 from soapstone.jobs.resolve import resolve_job
 from soapstone.optimizer.adamw import build_update
 from soapstone.spec.metrics import StepMetrics
-from tests.graph.operators.test_attention import compute_expected, generate_similar_inputs
 from tests.support.attention import Case
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
@@ -19,6 +19,7 @@ from tests.support.gradient_scale import check_first_gradient, resolve_job_with_
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import PAD_TOKEN_ID
 from tests.support.loss_spikes import commit_losses
+from tests.support.sharding import encode
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
@@ -67,10 +68,12 @@ def test_similar_tokens_give_accurate_query_and_key_gradients_in_int8(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first value is a center")
 def test_similar_values_after_a_zero_value_give_accurate_query_gradients_in_int8():
-    case = Case((512,), 1, 2, 32, window=20, magnitude=1.0).compensate()
-    inputs = generate_similar_inputs(case)
+    case = Case((512,), 1, 2, 32, window=20, magnitude=1.0)
+    inputs = case.generate_inputs()
+    inputs[2] = inputs[2][:1] + inputs[2][::-1] / 64
     inputs[2][0] = 0
-    actual, exact = case.run(inputs=inputs)[1][40:], compute_expected(case, None, inputs)[1][40:]
+    inputs = [decode_values(encode(array, BFLOAT16)) for array in inputs]
+    actual, exact = (item.run(inputs=inputs)[1][40:] for item in (case.compensate(), case))
     assert np.linalg.norm(actual - exact) < 0.02 * np.linalg.norm(exact)
 
 
